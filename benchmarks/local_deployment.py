@@ -10,15 +10,15 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from fedauc.client.async_cluster import AsyncCluster
-from fedauc.data.loading import find_holdout, list_member_files
+from fedauc.client.operator.async_cluster import AsyncCluster
+from fedauc.data.partitions.loading import find_holdout, list_member_files
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 from fedauc.deployment.provisioning import enroll_members
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Job, ReplicaStatus
-from fedauc.simulation.local_cluster import POLL_SECONDS, LocalCluster, find_leader
-from fedauc.simulation.local_members import LocalMembers
-from fedauc.simulation.process_groups import supervise_groups
+from fedauc.simulation.cluster.local_cluster import POLL_SECONDS, LocalCluster, find_leader
+from fedauc.simulation.cluster.local_members import LocalMembers
+from fedauc.simulation.processes.process_groups import supervise_groups
 from fedauc.simulation.scenario import load_scenario
 from fedauc.simulation.settings import SimulationSettings
 

@@ -17,8 +17,8 @@ import torch
 from msgspec.structs import replace
 
 from benchmarks.quality import pooled_reference
-from fedauc.data.loading import find_holdout, read_holdout
-from fedauc.data.spec import MAX_OUTPUT_MAGNITUDE, FeatureSettings, NumericFeature
+from fedauc.data.features.spec import MAX_OUTPUT_MAGNITUDE, FeatureSettings, NumericFeature
+from fedauc.data.partitions.loading import find_holdout, read_holdout
 
 
 def standardize_feature(feature: NumericFeature, values: np.ndarray) -> NumericFeature:

@@ -9,7 +9,7 @@ import sys
 
 import numpy as np
 
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import load_consortium, run_rounds
 
 DEVIATION = 0.4

@@ -12,9 +12,9 @@ import numpy as np
 
 from fedauc.algorithms import curvature, gauss_newton
 from fedauc.algorithms.model import LayerJacobian, split_matrices
-from fedauc.training import problem
-from fedauc.training.settings import TrainingSettings
-from fedauc.training.trainer import RoundTrainer
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.leader import problem
+from fedauc.training.leader.trainer import RoundTrainer
 from testing.in_process import load_consortium, run_rounds
 
 SEEDS = range(1, 7)

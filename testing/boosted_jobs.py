@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import FloatArray, ModelSettings, compute_precise_scores
-from fedauc.data.rows import MemberRows
-from fedauc.training.settings import TrainingSettings
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.training.contract.settings import TrainingSettings
 from fedauc.trees.ensemble import decode_ensemble
 from testing.boosting import RULE_INPUT_WIDTH, draw_rule_rows
 from testing.in_process import Consortium

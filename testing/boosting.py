@@ -7,7 +7,7 @@ import numpy as np
 
 from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.scores import compute_histograms
-from fedauc.data.spec import LOOKUP_INPUT_UNIT
+from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
 from fedauc.trees.columns import FeatureInputs
 from fedauc.trees.ensemble import Ensemble, join_ensembles
 from fedauc.trees.grower import Growth, apply_sums, plan_round, start_growth

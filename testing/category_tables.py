@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from fedauc.algorithms.factory import transfer_weights
 from fedauc.client.model_file import TrainedModel
-from fedauc.data.holdout import read_holdout
-from fedauc.data.spec import FeatureSettings
-from fedauc.data.value_matching import KeyRules, ValueMatcher
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.features.value_matching import KeyRules, ValueMatcher
+from fedauc.data.holdout.reading import read_holdout
 
 
 def list_shops(shop_count: int) -> list[str]:

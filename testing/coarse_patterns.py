@@ -3,8 +3,8 @@
 import numpy as np
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.data.rows import MemberRows
-from fedauc.training.holdout import ClassRows, LabelledRows
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.training.holdout.parts import ClassRows, LabelledRows
 from testing.in_process import Consortium
 
 MEMBER_COUNT, MEMBER_ROW_COUNTS = 6, (3000, 5000)

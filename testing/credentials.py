@@ -12,7 +12,7 @@ from tempfile import mkdtemp
 from typing import Self
 from unittest.mock import patch
 
-from fedauc.client.connection import CONTROL_LIMITS
+from fedauc.client.operator.connection import CONTROL_LIMITS
 from fedauc.deployment.applicants import Applicant, get_output_directory
 from fedauc.deployment.config import OperatorConfig, ReplicaAddress
 from fedauc.deployment.provisioning import enroll_applicants

@@ -6,11 +6,11 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from fedauc.data.batches.selection import Selection
 from fedauc.data.csv.settings import CsvSettings
 from fedauc.data.errors import DataError
-from fedauc.data.selection import Selection
 from fedauc.data.storage.local import LocalFile
-from fedauc.data.tables import open_table
+from fedauc.data.tables.reading import open_table
 
 COLUMNS = ("id", "amount", "product", "address", "note")
 # The value of `csv.escape` for each writer. A lenient one does not quote a cell for an inner quote.

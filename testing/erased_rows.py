@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from fedauc.replication.offline import open_log_read_only
-from fedauc.rounds.records import ChunkStored, decode_record
+from fedauc.replication.storage.offline import open_log_read_only
+from fedauc.rounds.state.records import ChunkStored, decode_record
 
 SAMPLE_BYTES = 48
 _SAMPLE_COUNT = 8  # Per chunk.

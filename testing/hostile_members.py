@@ -6,12 +6,12 @@ from typing import cast
 
 import numpy as np
 
-from fedauc.data.rows import MemberRows
-from fedauc.data.spec import FeatureSpec
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.features.spec import FeatureSpec
 from fedauc.simulation.attacks.coalition import Coalition, HostileSpec
 from fedauc.simulation.attacks.knowledge import HonestSample
-from fedauc.training.interface import LocalTrainer, MemberPlan
-from fedauc.training.local import DEFAULT_MIN_CLASS_ROWS, create_local_trainer
+from fedauc.training.contract.interface import LocalTrainer, MemberPlan
+from fedauc.training.member.local import DEFAULT_MIN_CLASS_ROWS, create_local_trainer
 from testing.in_process import Consortium, TrainerFactory
 
 

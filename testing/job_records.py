@@ -1,10 +1,10 @@
 """The record of a submission, without the operator's API."""
 
 from fedauc.protocol.operator_messages import SubmitJob
-from fedauc.rounds.coordinator import Coordinator
-from fedauc.rounds.records import JobStarted
-from fedauc.rounds.submission import create_job_record, read_snapshot_inputs
-from fedauc.training.interface import Engine
+from fedauc.rounds.leader.submission import create_job_record, read_snapshot_inputs
+from fedauc.rounds.replica.coordinator import Coordinator
+from fedauc.rounds.state.records import JobStarted
+from fedauc.training.contract.interface import Engine
 
 
 def create_start_record(

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.model_file import TrainedModel
-from fedauc.client.prediction_input import PredictionInput
-from fedauc.client.scorer import Scorer
+from fedauc.client.scoring.prediction_input import PredictionInput
+from fedauc.client.scoring.scorer import Scorer
 from fedauc.trees import columns as tree_columns
 from fedauc.trees.columns import BIN_COUNT, MISSING_BIN, CategoryColumn, Column, NumericColumn
 from fedauc.trees.ensemble import Ensemble, encode_ensemble

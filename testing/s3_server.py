@@ -11,7 +11,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 from fedauc.deployment.archive_store import ArchiveStore, ArchiveStoreError
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 
 PROGRAM = shutil.which("weed")
 ENVIRONMENT = {

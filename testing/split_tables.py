@@ -8,12 +8,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedauc.data.holdout import read_holdout
-from fedauc.data.holdout_split import SplitHoldout
-from fedauc.data.row_hashes import Mask
-from fedauc.data.spec import FeatureSettings
-from fedauc.data.split import UNUSED_ROW_HASH
-from fedauc.training.holdout import compute_report_mask
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.features.split import UNUSED_ROW_HASH
+from fedauc.data.holdout.parts import SplitHoldout
+from fedauc.data.holdout.reading import read_holdout
+from fedauc.data.splitting.row_hashes import Mask
+from fedauc.training.holdout.parts import compute_report_mask
 from testing.card_tables import ID_COLUMN
 
 NUMBER_COLUMNS = [f"x{index}" for index in range(6)]

@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedauc.protocol.member_messages import Update
-from fedauc.simulation.conflicting_update import find_gradient_offset
+from fedauc.simulation.members.conflicting_update import find_gradient_offset
 
 
 def add_to_first_value(update: Update, encoded_length: int, addend: int) -> Update:

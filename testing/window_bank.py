@@ -11,8 +11,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import ArrayLike
 
-from fedauc.data.loading import read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import read_holdout
 from fedauc.deployment.config import MemberConfig, ReplicaAddress, save_config
 from fedauc.member.data_loader import DataLoader
 

@@ -33,13 +33,13 @@ from benchmarks.local_deployment import (
     LocalDeployment,
     write_small_consortium,
 )
-from fedauc.client.async_cluster import AsyncCluster
-from fedauc.data.loading import find_holdout, list_member_files
+from fedauc.client.operator.async_cluster import AsyncCluster
+from fedauc.data.partitions.loading import find_holdout, list_member_files
 from fedauc.deployment.config import load_member_config, load_replica_config, save_config
 from fedauc.protocol.operator_messages import ReplicaStatus
-from fedauc.simulation.local_cluster import LocalCluster
-from fedauc.simulation.local_members import LocalMembers
-from fedauc.simulation.process_groups import supervise_groups
+from fedauc.simulation.cluster.local_cluster import LocalCluster
+from fedauc.simulation.cluster.local_members import LocalMembers
+from fedauc.simulation.processes.process_groups import supervise_groups
 from fedauc.simulation.scenario import Scenario
 from fedauc.simulation.settings import SimulationSettings
 

@@ -19,8 +19,8 @@ import numpy as np
 import typer
 from numpy.typing import NDArray
 
-from fedauc.coordinator.verification import verify_log
-from fedauc.replication.offline import open_log_read_only
+from fedauc.coordinator.storage.verification import verify_log
+from fedauc.replication.storage.offline import open_log_read_only
 from fedauc.simulation.checker.events import UpdateSent, read_events
 from fedauc.simulation.checker.masked_sum import PAYLOAD_HEADER, unmask_payload
 from fedauc.simulation.checker.payloads import PayloadFiles

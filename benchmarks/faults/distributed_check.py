@@ -19,17 +19,17 @@ import typer
 from scipy.stats import mannwhitneyu
 
 from benchmarks.faults.distributed_job import DataDirectory, OutputDirectory
-from fedauc.client.async_cluster import AsyncCluster
-from fedauc.client.cluster import Cluster
+from fedauc.client.jobs.submission import read_job_holdout
+from fedauc.client.operator.async_cluster import AsyncCluster
+from fedauc.client.operator.cluster import Cluster
 from fedauc.client.prediction import predict_table
-from fedauc.client.submission import read_job_holdout
-from fedauc.data.loading import find_holdout
+from fedauc.data.partitions.loading import find_holdout
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import VersionSummary
 from fedauc.simulation.checker import events
 from fedauc.simulation.checker.history import check_history
 from fedauc.simulation.checker.payloads import PayloadFiles
-from fedauc.training.holdout import LabelledRows, compute_report_mask
+from fedauc.training.holdout.parts import LabelledRows, compute_report_mask
 
 GAP_WINDOW_SECONDS = 3.0  # A commit gap is attributed to a fault if it overlaps this window.
 AUC_TOLERANCE = 1e-5  # The workers score in float32, and `predict_table` in float64.

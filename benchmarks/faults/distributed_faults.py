@@ -17,13 +17,13 @@ import typer
 
 from benchmarks.faults.distributed_job import OutputDirectory, start_replica
 from benchmarks.faults.sector_damage import damage_log
-from fedauc.client.cluster import Cluster
+from fedauc.client.operator.cluster import Cluster
 from fedauc.errors import FedaucError
 from fedauc.protocol.operator_messages import ReplicaStatus
 from fedauc.simulation.checker import events
-from fedauc.simulation.local_cluster import find_leader, list_serving_hosts
+from fedauc.simulation.cluster.local_cluster import find_leader, list_serving_hosts
+from fedauc.simulation.cluster.replica_disk import ReplicaDisk
 from fedauc.simulation.recording import open_recorder
-from fedauc.simulation.replica_disk import ReplicaDisk
 
 FAULT_CYCLE = [
     "kill:follower",

@@ -18,7 +18,7 @@ import typer
 from benchmarks.faults.distributed_check import RunEvents
 from benchmarks.faults.distributed_job import OutputDirectory
 from benchmarks.faults.summaries import exit_with_summary, summarize_violations
-from fedauc.client.cluster import Cluster
+from fedauc.client.operator.cluster import Cluster
 from fedauc.simulation.checker import events
 
 POLL_SECONDS = 0.2

@@ -27,15 +27,15 @@ import numpy as np
 import typer
 
 from benchmarks.target import find_target_index
-from fedauc.client.async_cluster import AsyncCluster
-from fedauc.data.loading import find_holdout, list_member_files
+from fedauc.client.operator.async_cluster import AsyncCluster
+from fedauc.data.partitions.loading import find_holdout, list_member_files
 from fedauc.deployment.config import ReplicaAddress, load_operator_config
 from fedauc.deployment.provisioning import create_deployment
 from fedauc.protocol.job import JobSpec, load_job_spec
-from fedauc.simulation.job_observer import JobObserver
-from fedauc.simulation.load_balancing import balance_members, estimate_batch_rows
-from fedauc.simulation.local_members import enroll_consortium
+from fedauc.simulation.cluster.job_observer import JobObserver
+from fedauc.simulation.cluster.local_members import enroll_consortium
 from fedauc.simulation.member_host import host_members
+from fedauc.simulation.members.load_balancing import balance_members, estimate_batch_rows
 from fedauc.simulation.recording import open_recorder
 from fedauc.simulation.scenario import assign_behaviors, load_scenario
 

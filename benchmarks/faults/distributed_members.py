@@ -21,7 +21,7 @@ from fedauc.member.consent import CONSENT_FILE
 from fedauc.member.data_history import HISTORY_FILE, load_history
 from fedauc.member.promoted_model import MODEL_FILE
 from fedauc.simulation import member_host
-from fedauc.simulation.deferred_recording import DeferredRecorder
+from fedauc.simulation.members.deferred_recording import DeferredRecorder
 from fedauc.simulation.recording import Recorder
 
 app = typer.Typer(help=__doc__, pretty_exceptions_enable=False)

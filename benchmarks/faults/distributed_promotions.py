@@ -27,8 +27,8 @@ import typer
 from benchmarks.faults.distributed_check import read_entries
 from benchmarks.faults.distributed_job import REQUEST_TIMEOUT_SECONDS, OutputDirectory
 from benchmarks.faults.summaries import exit_with_summary, summarize_violations
-from fedauc.client.cluster import Cluster
 from fedauc.client.model_file import load_model
+from fedauc.client.operator.cluster import Cluster
 from fedauc.errors import FedaucError
 from fedauc.member.promoted_model import MODEL_FILE
 from fedauc.simulation.checker import events, records

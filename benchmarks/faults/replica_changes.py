@@ -23,7 +23,7 @@ from benchmarks.local_deployment import ENDLESS_ROUND_COUNT, LocalDeployment, ru
 from fedauc.deployment.archive_store import ArchiveStore
 from fedauc.deployment.config import load_replica_config, save_config
 from fedauc.protocol.job import JobSpec
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from testing import s3_server
 
 SETTLED_ROUND_COUNT = 12  # After each change.

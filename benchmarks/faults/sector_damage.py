@@ -3,8 +3,9 @@
 import random
 from pathlib import Path
 
-from fedauc.replication import records, segments
-from fedauc.replication.filesystem import LocalFileSystem
+from fedauc.replication.contract import records
+from fedauc.replication.contract.filesystem import LocalFileSystem
+from fedauc.replication.storage import segments
 
 SECTOR_BYTES = 512
 RECENT_ENTRY_COUNT = 32  # A new leader reads these entries for its score pool.

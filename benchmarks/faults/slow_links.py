@@ -20,7 +20,7 @@ import tomli_w
 
 from benchmarks.faults.failover import compute_trial_gaps
 from benchmarks.speed.time_to_target import open_run
-from fedauc.data.sources import find_holdout
+from fedauc.data.storage.sources import find_holdout
 from fedauc.simulation.report import Report, read_report
 from fedauc.simulation.run_directory import CLUSTER_DIRECTORY, REPORT_FILE
 from testing.deterministic.overload import OverloadResult, run_overload_job

@@ -26,11 +26,11 @@ from benchmarks.local_deployment import (
     run_deployment,
     write_small_consortium,
 )
-from fedauc.coordinator.verification import verify_log
-from fedauc.replication.offline import open_log_read_only
-from fedauc.replication.records import RECORD_PREFIX_BYTES, get_segment_name
-from fedauc.rounds.records import VersionCommitted, decode_record
-from fedauc.simulation.local_cluster import POLL_SECONDS
+from fedauc.coordinator.storage.verification import verify_log
+from fedauc.replication.contract.records import RECORD_PREFIX_BYTES, get_segment_name
+from fedauc.replication.storage.offline import open_log_read_only
+from fedauc.rounds.state.records import VersionCommitted, decode_record
+from fedauc.simulation.cluster.local_cluster import POLL_SECONDS
 
 VERSION_COUNT = 60
 SECTOR_BYTES = 512

@@ -33,9 +33,9 @@ from benchmarks.speed.time_to_target import open_run, print_runs
 from benchmarks.speed.window_target import measure_model, restart_cluster
 from benchmarks.target import HONEST_MARGIN, find_target_index
 from fedauc.algorithms.metrics import compute_metrics
-from fedauc.data.loading import list_member_files
+from fedauc.data.partitions.loading import list_member_files
 from fedauc.data.synthetic.writing import TEST_TABLE_NAME
-from fedauc.simulation.peer_network import PeerNetwork
+from fedauc.simulation.network.peer_network import PeerNetwork
 from fedauc.simulation.report import read_report
 from fedauc.simulation.run_directory import REPORT_FILE
 

@@ -21,12 +21,12 @@ from benchmarks.privacy.row_recovery import PRIOR_ROW_COUNT, compute_errors, des
 from benchmarks.privacy.sum_fit import RecordedSum, SumProblem, add_fit_arguments, fit_sums
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.scores import interpolate_table
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.data.synthetic.days import write_days
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
-from fedauc.training.broadcast import decode_broadcast
-from fedauc.training.local import create_local_trainer
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.broadcast import decode_broadcast
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.member.local import create_local_trainer
 from testing.in_process import load_consortium, run_rounds
 
 DAY_COUNT = 30

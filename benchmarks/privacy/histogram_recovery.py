@@ -18,10 +18,10 @@ from scipy.spatial import KDTree
 
 from benchmarks.privacy.histogram_fit import FitSettings, OpenedRound, fit_rows
 from fedauc.algorithms.factory import create_model
-from fedauc.data.rows import MemberRows
-from fedauc.training.boosting.broadcast import decode_boosting_broadcast
-from fedauc.training.boosting.scoring import IncrementalScores, join_increments
-from fedauc.training.settings import TrainingSettings
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.training.contract.boosting_broadcast import decode_boosting_broadcast
+from fedauc.training.contract.incremental_scores import IncrementalScores, join_increments
+from fedauc.training.contract.settings import TrainingSettings
 from fedauc.trees.columns import MISSING_BIN, NumericColumn
 from fedauc.trees.request import decode_request
 from fedauc.trees.sums import compute_mean_vector

@@ -16,10 +16,10 @@ import torch
 from benchmarks.privacy.row_recovery import PRIOR_ROW_COUNT, compute_errors, describe_errors
 from benchmarks.privacy.sum_fit import RecordedSum, SumProblem, add_fit_arguments, fit_sums
 from fedauc.algorithms.factory import create_model
-from fedauc.training import initial_steps
-from fedauc.training.broadcast import encode_broadcast
+from fedauc.training.contract.broadcast import encode_broadcast
+from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.leader import initial_steps
 from testing.in_process import load_consortium
 
 FRAUD_ROW_COUNT = 3400  # Three eighths of them are step rows.

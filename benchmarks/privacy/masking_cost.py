@@ -15,9 +15,9 @@ import numpy as np
 
 from fedauc.masking.codec import Aggregate
 from fedauc.masking.summaries import Summaries
+from fedauc.training.contract.interface import OpenedSum
+from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.interface import OpenedSum
-from fedauc.training.settings import TrainingSettings
 from testing.in_process import load_consortium, run_rounds
 
 MODES = "exact", "masked", "two replicas"

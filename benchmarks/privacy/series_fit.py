@@ -12,11 +12,11 @@ from scipy.ndimage import gaussian_filter1d
 from benchmarks.privacy.fit import Prior, compute_scores, embed_rows, split_layers
 from fedauc.algorithms.lookup import LOOKUP_SCALE
 from fedauc.algorithms.scores import GRID, GRID_POINTS_PER_UNIT
-from fedauc.data.spec import LOOKUP_INPUT_UNIT
-from fedauc.training.broadcast import decode_broadcast
-from fedauc.training.local import MAX_REPEAT_COUNTS
-from fedauc.training.settings import TrainingSettings
-from fedauc.training.shared_scores import SCORE_NOISE_DEVIATION
+from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
+from fedauc.training.contract.broadcast import decode_broadcast
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.member.local import MAX_REPEAT_COUNTS
+from fedauc.training.member.shared_scores import SCORE_NOISE_DEVIATION
 
 SAMPLED_ROUND_COUNT = 24  # Per step.
 PRIOR_ROW_COUNT, REPLACED_SHARE = 6000, 0.3

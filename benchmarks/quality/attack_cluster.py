@@ -15,7 +15,7 @@ import numpy as np
 
 from benchmarks.quality.attack_cells import select_hostile_members
 from benchmarks.speed.time_to_target import run_simulate
-from fedauc.data.loading import count_member_rows, list_member_files
+from fedauc.data.partitions.loading import count_member_rows, list_member_files
 
 SLOW_MEMBERS = "[[slow]]\nfraction = 0.1\ndelay_seconds = [1.0, 5.0]\n"
 

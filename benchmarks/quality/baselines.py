@@ -14,7 +14,7 @@ from scipy.special import expit
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.algorithms.model import FloatArray, Model, ModelSettings
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import Consortium
 
 LOCAL_STEP_COUNT = 8

@@ -16,7 +16,7 @@ import numpy as np
 from fedauc.screening.norm import MAX_NORM_RATIOS
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import BATCH_COUNT, RoundView
-from fedauc.training.payload import LocalUpdate
+from fedauc.training.contract.payload import LocalUpdate
 
 # The package's __init__ imports its image benchmarks and torchvision; the attacks need neither.
 sys.modules.setdefault("byzfl", importlib.util.module_from_spec(importlib.util.find_spec("byzfl")))

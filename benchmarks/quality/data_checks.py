@@ -8,8 +8,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-from fedauc.data.loading import find_holdout, list_member_files, read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import find_holdout, list_member_files, read_holdout
 from fedauc.deployment.config import MemberConfig
 from fedauc.member.data_loader import DataLoader
 

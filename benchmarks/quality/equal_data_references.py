@@ -25,8 +25,8 @@ from sklearn.metrics import roc_auc_score
 from benchmarks.quality import pooled_reference
 from benchmarks.quality.pooled_reference import REPORT_SEEDS, SEARCH_SEED, PooledData, Trial
 from benchmarks.target import REFERENCE_PATH
-from fedauc.data.spec import FeatureSettings
-from fedauc.training.holdout import LabelledRows, compute_report_mask
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.training.holdout.parts import LabelledRows, compute_report_mask
 
 OUTPUT_PATH = Path(__file__).with_suffix(".json")
 FROZEN_PATHS = REFERENCE_PATH, Path(__file__).with_name("unseen") / "references.json"

@@ -17,9 +17,9 @@ import numpy as np
 
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.metrics import compute_metrics
-from fedauc.data.rows import MemberRows
-from fedauc.training import term_selection
-from fedauc.training.settings import TrainingSettings
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.leader import term_selection
 from testing.in_process import Consortium, run_rounds
 
 MEMBER_COUNT, HOLDER_COUNT = 20, 2

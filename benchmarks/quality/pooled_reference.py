@@ -23,14 +23,14 @@ import numpy as np
 import torch
 from sklearn.metrics import roc_auc_score, roc_curve
 
-from fedauc.data.loading import (
+from fedauc.data.features.spec import CategoricalFeature, FeatureSettings
+from fedauc.data.partitions.loading import (
     Holdout,
     find_holdout,
     list_member_files,
     load_member_rows,
     read_holdout,
 )
-from fedauc.data.spec import CategoricalFeature, FeatureSettings
 
 INDICATOR_COUNT = 128
 SEARCH_SEED = 0

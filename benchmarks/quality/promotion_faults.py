@@ -17,7 +17,7 @@ import pyarrow.parquet as pq
 import uvloop
 
 from benchmarks.local_deployment import run_deployment
-from fedauc.client.async_cluster import AsyncCluster
+from fedauc.client.operator.async_cluster import AsyncCluster
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 from fedauc.errors import FedaucError
 from fedauc.protocol.job import JobSpec

@@ -27,7 +27,7 @@ from msgspec.structs import replace
 from benchmarks.quality.week.deployment import Deployment
 from fedauc.algorithms.metrics import Metrics
 from fedauc.api import Cluster, TrainedModel, evaluate_model
-from fedauc.data.loading import count_member_rows, list_member_files
+from fedauc.data.partitions.loading import count_member_rows, list_member_files
 from fedauc.protocol.operator_messages import Job
 from fedauc.simulation.ceilings import compute_row_ceilings
 

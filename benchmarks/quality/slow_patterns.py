@@ -11,7 +11,7 @@ from pathlib import Path
 
 from benchmarks.quality.attack_cells import Cell
 from benchmarks.quality.attack_experiment import Experiment
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 
 
 def main() -> None:

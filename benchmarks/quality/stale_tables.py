@@ -20,10 +20,10 @@ from fedauc.algorithms import pool as pool_module
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.objectives import compute_coefficients
 from fedauc.algorithms.scores import compute_histograms, dequantize_scores
-from fedauc.training.broadcast import decode_broadcast
-from fedauc.training.interface import LocalTrainer, MemberPlan
-from fedauc.training.local import create_local_trainer
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.broadcast import decode_broadcast
+from fedauc.training.contract.interface import LocalTrainer, MemberPlan
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.member.local import create_local_trainer
 from testing.in_process import Consortium, load_consortium, run_rounds
 
 

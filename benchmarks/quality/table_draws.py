@@ -19,9 +19,9 @@ from msgspec.structs import replace
 
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.metrics import compute_metrics
-from fedauc.data.loading import list_member_files, load_member_rows
+from fedauc.data.partitions.loading import list_member_files, load_member_rows
 from fedauc.data.synthetic.window.writing import create_default_settings, write_window
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import load_consortium, run_rounds
 
 

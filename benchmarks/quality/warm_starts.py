@@ -14,9 +14,9 @@ import pyarrow.parquet as pq
 
 from fedauc.algorithms.factory import create_spec_model, transfer_weights
 from fedauc.algorithms.metrics import compute_metrics
-from fedauc.data.loading import find_holdout, read_holdout
-from fedauc.data.spec import FeatureSettings
-from fedauc.training.settings import TrainingSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import find_holdout, read_holdout
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import load_consortium, run_rounds
 
 

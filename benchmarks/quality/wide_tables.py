@@ -15,8 +15,8 @@ from pathlib import Path
 import numpy as np
 
 from fedauc.algorithms.factory import list_used_columns
-from fedauc.training import term_selection
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.leader import term_selection
 from testing.in_process import Consortium, load_consortium, run_rounds
 
 FIELD_FORMATS = {"AUC": ".4f", "rounds": ".0f", "coordinates": ",.0f", "columns": ".0f"}

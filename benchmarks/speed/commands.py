@@ -32,7 +32,7 @@ from fedauc.data.synthetic.writing import SyntheticSettings
 from fedauc.deployment.config import load_member_config
 from fedauc.member.data_loader import DataLoader
 from fedauc.protocol.job import load_job_spec
-from fedauc.simulation.sizing import compute_worker_count
+from fedauc.simulation.processes.sizing import compute_worker_count
 
 MEMBER_COUNT, MEMBER_ROW_COUNT, TABLE_ROW_COUNTS = 300, 300_000, (10_000, 200_000)
 WINDOW_FILE_COUNT, FILE_ROW_COUNT = 300, 700

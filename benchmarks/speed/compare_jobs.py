@@ -15,8 +15,8 @@ import numpy as np
 import psutil
 import typer
 
-from fedauc.client.cluster import Cluster
-from fedauc.data.loading import find_holdout
+from fedauc.client.operator.cluster import Cluster
+from fedauc.data.partitions.loading import find_holdout
 from fedauc.protocol.job import JobSpec, load_job_spec
 from fedauc.protocol.operator_messages import Progress
 

@@ -23,16 +23,16 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import replace
 
 from fedauc.api import Cluster, JobSpec
-from fedauc.data.loading import count_member_rows, find_holdout, list_member_files
+from fedauc.data.partitions.loading import count_member_rows, find_holdout, list_member_files
 from fedauc.deployment.applicants import Applicant
 from fedauc.deployment.provisioning import enroll_applicants
 from fedauc.simulation.ceilings import compute_row_ceilings
-from fedauc.simulation.local_cluster import LocalCluster
-from fedauc.simulation.local_members import LocalMembers
-from fedauc.simulation.process_groups import supervise_groups
+from fedauc.simulation.cluster.local_cluster import LocalCluster
+from fedauc.simulation.cluster.local_members import LocalMembers
+from fedauc.simulation.processes.process_groups import supervise_groups
+from fedauc.simulation.processes.sizing import compute_member_process_count, compute_worker_count
 from fedauc.simulation.scenario import load_scenario
 from fedauc.simulation.settings import SimulationSettings
-from fedauc.simulation.sizing import compute_member_process_count, compute_worker_count
 
 REPLICA_COUNT = 3
 

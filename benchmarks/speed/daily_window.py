@@ -25,7 +25,7 @@ import numpy as np
 import pyarrow.parquet as pq
 
 from benchmarks.local_deployment import run_deployment
-from fedauc.data.loading import find_holdout, list_member_files
+from fedauc.data.partitions.loading import find_holdout, list_member_files
 from fedauc.protocol.job import JobSpec
 
 WINDOW_DAY_COUNTS = 1, 30

@@ -20,8 +20,8 @@ ROW_LIMITS = (100_000, 1_000_000)
 PREPARE = """
 import pyarrow.csv, pyarrow.dataset, pyarrow.parquet
 from fedauc.client.model_file import TrainedModel, save_model
-from fedauc.data.loading import read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.partitions.loading import read_holdout
+from fedauc.data.features.spec import FeatureSettings
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.model import ModelSettings
 table = pyarrow.dataset.dataset("data/members").to_table().combine_chunks()
@@ -36,13 +36,13 @@ save_model(model, "model")
 LOAD = """
 import sys
 from fedauc.client.model_file import load_model
-from fedauc.data.loading import load_member_rows
+from fedauc.data.partitions.loading import load_member_rows
 row_limits = (int(sys.argv[2]),) * 2
 load_member_rows(sys.argv[1], load_model("model").feature_spec, "label", row_limits, 0)
 """
 FIT = """
-from fedauc.data.loading import read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.partitions.loading import read_holdout
+from fedauc.data.features.spec import FeatureSettings
 read_holdout("data/holdout.parquet", "label", FeatureSettings())
 """
 

@@ -22,11 +22,11 @@ from msgspec.structs import replace
 
 from benchmarks.local_deployment import run_deployment
 from benchmarks.speed.time_to_target import STAGE_AHEAD_SECONDS
-from fedauc.client.async_cluster import AsyncCluster
-from fedauc.data.loading import list_member_files
+from fedauc.client.operator.async_cluster import AsyncCluster
+from fedauc.data.partitions.loading import list_member_files
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec
-from fedauc.simulation.sizing import compute_worker_count
+from fedauc.simulation.processes.sizing import compute_worker_count
 
 JOB_KINDS = ["cold", "staged", "warm"]  # A staged job starts cold.
 

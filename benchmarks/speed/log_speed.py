@@ -21,10 +21,10 @@ import numpy as np
 import psutil
 import uvloop
 
-from fedauc.replication import records
-from fedauc.replication.filesystem import lock_directory
+from fedauc.replication.contract import records
+from fedauc.replication.contract.filesystem import lock_directory
 from fedauc.replication.service import LogService, bootstrap_log
-from fedauc.replication.store import LogStore, StoreLimits
+from fedauc.replication.storage.store import LogStore, StoreLimits
 
 ENTRY_BYTES = 500_000
 INTERVAL_SECONDS = 0.04

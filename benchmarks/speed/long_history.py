@@ -31,7 +31,7 @@ from benchmarks.local_deployment import (
     write_small_consortium,
 )
 from fedauc.client.model_file import load_model
-from fedauc.simulation.replica_disk import ReplicaDisk
+from fedauc.simulation.cluster.replica_disk import ReplicaDisk
 
 WORKER_COUNT = 2
 STAGE_COUNT = 10

@@ -29,7 +29,7 @@ def read_usage() -> dict[str, np.ndarray]:
         arguments, kind = process.cmdline(), "simulator"
         if "fedauc.simulation.member_host" in arguments:
             kind = "members"
-        elif "fedauc.coordinator.fork_server" in arguments:
+        elif "fedauc.coordinator.workers.fork_server" in arguments:
             kind = f"replica {os.getpgid(process.pid)} workers"
         elif "coordinator" in arguments:
             kind = f"replica {os.getpgid(process.pid)} main"

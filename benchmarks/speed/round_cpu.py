@@ -14,10 +14,10 @@ from unittest.mock import patch
 
 import numpy as np
 
-from fedauc.training import trainer
-from fedauc.training.evaluator import HoldoutEvaluator
-from fedauc.training.local import MemberTrainer
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.holdout.evaluator import HoldoutEvaluator
+from fedauc.training.leader import trainer
+from fedauc.training.member.local import MemberTrainer
 from testing.in_process import load_consortium, run_rounds
 
 FUNCTION_NAMES = {

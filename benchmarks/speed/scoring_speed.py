@@ -20,9 +20,9 @@ import pyarrow.parquet as pq
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.model import ModelSettings
 from fedauc.api import Predictor, TrainedModel, export_onnx
-from fedauc.data.batch import Batch
-from fedauc.data.loading import find_holdout, read_holdout
-from fedauc.data.spec import FeatureSettings, FeatureSpec
+from fedauc.data.batches.batch import Batch
+from fedauc.data.features.spec import FeatureSettings, FeatureSpec
+from fedauc.data.partitions.loading import find_holdout, read_holdout
 
 REPEAT_COUNT = 5
 ONNX_CALL_COUNT = 1000

@@ -19,7 +19,7 @@ from unittest.mock import patch
 
 import pyarrow as pa
 
-from fedauc.data.loading import count_member_rows
+from fedauc.data.partitions.loading import count_member_rows
 from fedauc.data.storage import base
 from fedauc.data.storage.locations import parse_location
 from testing.s3_server import run_s3_server

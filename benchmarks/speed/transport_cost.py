@@ -15,7 +15,7 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from fedauc.coordinator.worker import MEMBER_LIMITS
+from fedauc.coordinator.workers.worker import MEMBER_LIMITS
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import create_deployment, enroll_members
 from fedauc.pki.certificates import Credentials

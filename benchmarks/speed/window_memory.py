@@ -17,12 +17,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedauc.data.loading import read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import read_holdout
 from fedauc.deployment.config import MemberConfig, ReplicaAddress
 from fedauc.member.data_loader import DataLoader
+from fedauc.training.contract.payload import MAX_BATCH_ROWS
 from fedauc.training.engine import SAMPLED_ROUND_COUNT
-from fedauc.training.payload import MAX_BATCH_ROWS
 
 BLOCK_ROW_COUNT, DISTINCT_ROW_COUNT = 1 << 20, 1 << 12
 ROW_LIMITS = (SAMPLED_ROUND_COUNT * MAX_BATCH_ROWS,) * 2  # The largest that a job can request.

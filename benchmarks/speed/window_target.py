@@ -25,7 +25,7 @@ from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.api import Cluster, Predictor, TrainedModel
 from fedauc.data.synthetic.writing import TEST_TABLE_NAME
 from fedauc.deployment.config import load_operator_config, load_replica_config, save_config
-from fedauc.simulation.process_groups import supervise_groups
+from fedauc.simulation.processes.process_groups import supervise_groups
 from fedauc.simulation.report import read_report
 from fedauc.simulation.run_directory import CLUSTER_DIRECTORY, REPORT_FILE
 

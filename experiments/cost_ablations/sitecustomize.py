@@ -17,8 +17,8 @@ import numpy as np
 
 def remove_masks():
     from fedauc.masking import helper, quantization, shares
-    from fedauc.rounds import shard
-    from fedauc.training import masked_payload, payload
+    from fedauc.rounds.worker import shard
+    from fedauc.training.contract import masked_payload, payload
 
     def encode_payload(masker, data, version, parameter_count, gradient_norms):
         _, batch_sizes, score_counts = payload.admit_header(data, payload.FORMAT_VERSION)
@@ -84,8 +84,8 @@ def remove_masks():
 
 def remove_checks():
     from fedauc.algorithms import metrics
-    from fedauc.data import holdout
-    from fedauc.data.column_statistics import TableStatistics
+    from fedauc.data.features.column_statistics import TableStatistics
+    from fedauc.data.holdout import reading as holdout
     from fedauc.member import intake, sent_record
 
     def skip_call(*arguments, **keywords):

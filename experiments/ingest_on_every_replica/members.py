@@ -11,7 +11,7 @@ from unittest.mock import patch
 from benchmarks.faults import distributed_job
 from fedauc.member.member import Member
 from fedauc.protocol.member_messages import ReplicaMessage
-from fedauc.simulation.simulated_member import SimulatedMember
+from fedauc.simulation.members.simulated_member import SimulatedMember
 
 
 def run_members(home_replica_id: int, arguments: list[str]) -> None:

@@ -20,11 +20,11 @@ import msgspec
 import typer
 
 from fedauc.coordinator import replica
-from fedauc.coordinator.worker_pool import WorkerPool, get_default_worker_count
+from fedauc.coordinator.workers.worker_pool import WorkerPool, get_default_worker_count
 from fedauc.deployment.config import ReplicaConfig, load_replica_config
 from fedauc.process import run_service
 from fedauc.protocol.member_messages import encode_message
-from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
+from fedauc.rounds.messages.worker_messages import CoordinatorMessage, WorkerMessage
 from fedauc.transport.endpoints import Connection, RefusedError, maintain_connection, serve
 
 LEADER_ID = 0

@@ -8,12 +8,12 @@ it. `AveragedWeightsTrainer` computes its gradients at the averaged weights.
 """
 
 import numpy as np
-from fedauc.training.aggregator import UpdateAggregator
 
 from fedauc.algorithms import optimizer
 from fedauc.algorithms.objectives import compute_class_scales
-from fedauc.training.broadcast import decode_broadcast, encode_broadcast
-from fedauc.training.trainer import RoundTrainer
+from fedauc.training.aggregator import UpdateAggregator
+from fedauc.training.contract.broadcast import decode_broadcast, encode_broadcast
+from fedauc.training.leader.trainer import RoundTrainer
 
 shared = {}
 

@@ -19,20 +19,20 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
-from fedauc.algorithms.input_noise import InputNoise, compute_noise_basis
 from scipy.stats import rankdata
 
 from benchmarks.quality.final_auc import select_late_members, select_slow_members
 from fedauc.algorithms import optimizer
+from fedauc.algorithms.input_noise import InputNoise, compute_noise_basis
 from fedauc.algorithms.model import create_model
 from fedauc.algorithms.objectives import compute_class_scales
 from fedauc.algorithms.pool import GROUP_DTYPE, Segment
 from fedauc.algorithms.regularization import Penalties, compute_strengths
 from fedauc.algorithms.scores import interpolate_table, quantize_scores
-from fedauc.training.holdout import select_probe_rows
-from fedauc.training.local import _get_dropout
-from fedauc.training.score_tables import ScoreTables
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.holdout.parts import select_probe_rows
+from fedauc.training.leader.score_tables import ScoreTables
+from fedauc.training.member.local import _get_dropout
 from testing.in_process import load_consortium
 
 BATCH_ROWS = 20_000, 32_000  # Half the default count of legitimate rows, for speed.

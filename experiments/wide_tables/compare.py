@@ -15,7 +15,6 @@ from typing import Any
 from unittest.mock import patch
 
 import numpy as np
-from fedauc.training.open_round import OpenRound
 
 from benchmarks.quality.attack_cells import select_hostile_members
 from experiments.wide_tables.working_set import (
@@ -29,14 +28,15 @@ from fedauc.algorithms.gauss_newton import GaussNewton, _decode_memory
 from fedauc.algorithms.lookup import LookupModel
 from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.optimizer import OptimizerState
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.screening.leader import UNCOVERED_SCALE
 from fedauc.simulation.attacks.coalition import Coalition, HostileSpec
-from fedauc.training.interface import LocalTrainer, MemberPlan, TrainingPlan
-from fedauc.training.local import DEFAULT_MIN_CLASS_ROWS, create_local_trainer
-from fedauc.training.reference import decode_coordinator_rows
-from fedauc.training.settings import DEFAULT_ROUND_LIMIT, TrainingSettings
-from fedauc.training.trainer import RoundTrainer
+from fedauc.training.contract.interface import LocalTrainer, MemberPlan, TrainingPlan
+from fedauc.training.contract.settings import DEFAULT_ROUND_LIMIT, TrainingSettings
+from fedauc.training.leader.reference import decode_coordinator_rows
+from fedauc.training.leader.trainer import RoundTrainer
+from fedauc.training.member.local import DEFAULT_MIN_CLASS_ROWS, create_local_trainer
+from fedauc.training.open_round import OpenRound
 from testing.hostile_members import LoadedHonestSample
 from testing.in_process import Consortium, load_consortium, run_rounds
 
@@ -147,7 +147,7 @@ def run_job(
     aucs, parameter_counts, rejected_count = [], [model.parameter_count], 0
     with (
         patch("fedauc.training.engine.create_model", return_value=model),
-        patch("fedauc.training.local.create_model", return_value=model),
+        patch("fedauc.training.member.local.create_model", return_value=model),
         patch("fedauc.simulation.attacks.coalition.create_model", return_value=model),
         patch("fedauc.training.engine.RoundTrainer", create_round_trainer),
         # The selected version can have other terms than the last, so its AUC is looked up instead.

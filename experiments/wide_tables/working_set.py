@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from fedauc.algorithms import network
 from fedauc.algorithms.model import FloatArray, ModelSettings, split_matrices
 from fedauc.algorithms.optimizer import LocalProblem
-from fedauc.training.holdout import ClassRows
+from fedauc.training.holdout.parts import ClassRows
 
 Indexes = NDArray[np.intp]
 Mask = NDArray[np.bool_]

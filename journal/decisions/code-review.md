@@ -39,7 +39,7 @@ Afterwards, 1,200 random sequences of contradictory messages to the leader and t
   a constant in seconds, from 84. Most have no meaning outside their module.
 - Five class names had a second meaning, and were changed. Row sampling and the control port's limits were written twice.
   The unmasked payload's codec served only attacks, and moved there. Two jobs' weights stayed equal, bit for bit.
-- `rounds/ingest.py` and `training/holdout.py` are split, and the repeated exports are gone.
+- `rounds/worker/ingest.py` and `training/holdout/parts.py` are split, and the repeated exports are gone.
 - The review removed one numeric constant of the training. Each other candidate changed a result, or only regrouped values.
 
 ### Left as it is
@@ -123,7 +123,7 @@ package are signatures, argument lists and field lists.
 |---|---|
 | `Coordinator` has 20 attributes, from 26. But `algorithms/`, `training/` and `screening/` have 144 lines that define one numeric constant, from 134, and the package has 81 such constants in seconds, from 58 | They belong to new mechanisms. `Timeouts` covers only the round |
 | Two classes each are named `Update`, `AnnounceJob`, `Comparison`, `Finding` and `Window`, without the checker's and the archived records | The first is released under both paths; the others are in different packages |
-| `rounds/ingest.py` (434 lines) serves subscriptions and forwards the helper's messages. `training/holdout.py` splits, encodes and scores | A split would have come after the final measurements |
+| `rounds/worker/ingest.py` (434 lines) serves subscriptions and forwards the helper's messages. `training/holdout/parts.py` splits, encodes and scores | A split would have come after the final measurements |
 | `protocol/member_messages.py` exports seven moved names again, for nine importers | The same |
 | `select_probe_rows` serves only tests | Two lines |
 | A model of 0.2.0 gives `predict` no warning for a negated column or -999 | It has no quantiles. The next job's model does |
@@ -187,7 +187,7 @@ and after these changes.
 | A member cannot see that a helper's certificate is revoked | Members hold no revocation list, and the leader would be their source |
 | `late_update_count` is 0 in every new version | It is a released field, and the versions of 0.1.0 have a value |
 | `UpdatesAccepted`, the deletion of `.attachment` files, and withholding under `min_class_rows` | The first two read 0.1.0's logs. The last is a member's choice, and no longer the default |
-| `rounds/coordinator.py` has 447 lines, and both applies the log and informs the workers | Both depend on the order of the same state changes, and a split needs the full fault simulation again |
+| `rounds/replica/coordinator.py` has 447 lines, and both applies the log and informs the workers | Both depend on the order of the same state changes, and a split needs the full fault simulation again |
 | `Model.compute_gradient` serves only tests and benchmarks | Two lines, with six calls |
 | Two `MAX_LISTED_MEMBERS`, the control port's limits in both the client and the replica, and the class names in three modules | One line each, in different layers |
 
@@ -235,7 +235,7 @@ that. The same commit let the margin test exclude two honest updates; it require
 - Removed without a caller: `PeerStatus`, both `get_peer_statuses`, and `compute_max_payload_bytes`.
 - Merged: `Verdict` into `Finding`, five `wait_until` loops in the tests, and two computations of a
   simulated member's row ceilings.
-- Split off: `rounds/environment.py` and `simulation/load_balancing.py`.
+- Split off: `rounds/messages/environment.py` and `simulation/members/load_balancing.py`.
 - Methods that were named by one word now have a verb and a noun. Earlier journal entries keep the old
   names: `decide` is `compute_coefficients` in the trainer and `screen_updates` in the screen, `step` is
   `apply_step`, and `decode` and `summarize` are `decode_update` and `summarize_updates`.

@@ -19,8 +19,8 @@ in interleavings that are far rarer.
 |---|---|---|
 | First | 48,000 system, 72,000 log | 10 hidden repairs (4 and 6). 1 pool whose scores had been clipped, against the documented format; the trainer had changed by the time we looked |
 | Second | 102,000 system, 120,000 log | 0 |
-| Third, at bc1c77b with uncommitted edits to data/ and training/settings.py | 100,000 system, 100,000 log | 0 |
-| Fourth, at 8cf18e8 with uncommitted edits, among them rounds/leader.py | 100,000 system, 100,000 log | 0 |
+| Third, at bc1c77b with uncommitted edits to data/ and training/contract/settings.py | 100,000 system, 100,000 log | 0 |
+| Fourth, at 8cf18e8 with uncommitted edits, among them rounds/leader/job_leader.py | 100,000 system, 100,000 log | 0 |
 
 ## Zero violations meant little until the mutations were measured
 

@@ -117,7 +117,7 @@ member's name across connections; [slow-links.md](slow-links.md) does.
 At 50 Mbit/s the first round closed with 85 of 100 members, because it waited only 0.25 s after its quorum. Later rounds
 waited at most 6 s, which would waste a quarter of the uploads in a round of a minute. A round now stays open while
 answers keep arriving, for at most as long again as its quorum took. That replaced the four first-round exceptions. Each
-of 19 deletions of a rule in `rounds/timing.py` fails a test.
+of 19 deletions of a rule in `rounds/policy/timing.py` fails a test.
 
 ## Each change alone
 

@@ -3,7 +3,7 @@
 ## Problem
 
 card_window's network stage took 38 rounds of 2.1 s, and 3.3 MiB of log per round ([timing](window-timing.md)). The goal was 35 s at the same quality.
-Counted values (`client/counted_values.py`) removed its lookup weights at the same time. Without them, the network had 76,000 weights, and reached a test AUC of .9318 in 35 to 47 rounds.
+Counted values (`client/jobs/counted_values.py`) removed its lookup weights at the same time. Without them, the network had 76,000 weights, and reached a test AUC of .9318 in 35 to 47 rounds.
 
 All runs below are in process, on tuning seeds, with the network alone and without lookup weights unless they say otherwise. Seeds differ by about .0007 on card_window,
 and by up to .003 on `cards` and `rules`, where a job finds some patterns by chance.

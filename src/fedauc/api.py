@@ -2,11 +2,11 @@
 
 from typing import TYPE_CHECKING
 
-from fedauc.client.cluster import Cluster, JobError
-from fedauc.client.evaluation import Comparison, Evaluation, compare_models, evaluate_model
-from fedauc.client.job_check import JobCheck
+from fedauc.client.jobs.check import JobCheck
 from fedauc.client.model_file import TrainedModel, load_model, save_model
+from fedauc.client.operator.cluster import Cluster, JobError
 from fedauc.client.prediction import Predictor, predict_table
+from fedauc.client.scoring.evaluation import Comparison, Evaluation, compare_models, evaluate_model
 from fedauc.data.csv.settings import CsvSettings
 from fedauc.errors import FedaucError
 from fedauc.evaluation.result import EvaluationResult
@@ -26,7 +26,7 @@ from fedauc.protocol.operator_messages import (
 )
 
 if TYPE_CHECKING:
-    from fedauc.client.onnx_export import export_onnx
+    from fedauc.client.onnx.export import export_onnx
 
 __all__ = [
     "AuditEvent",
@@ -65,6 +65,6 @@ def __getattr__(name: str) -> object:
     """Import `onnx` on use: it is large, and its protobuf version can conflict with a program's."""
     if name != "export_onnx":
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    from fedauc.client.onnx_export import export_onnx
+    from fedauc.client.onnx.export import export_onnx
 
     return export_onnx

@@ -9,9 +9,9 @@ import numpy as np
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.algorithms.model import compute_precise_scores
-from fedauc.rounds.archive import Archive
-from fedauc.rounds.records import VersionCommitted, decode_record
-from fedauc.training.increments import Increments
+from fedauc.rounds.state.archive import Archive
+from fedauc.rounds.state.records import VersionCommitted, decode_record
+from fedauc.training.contract.increments import Increments
 from fedauc.trees.ensemble import NETWORK_ALONE, decode_ensemble
 from testing.deterministic.consortium import Consortium
 from testing.deterministic.scheduler import ViolationError

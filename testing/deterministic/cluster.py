@@ -9,21 +9,21 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, Protocol
 
-from fedauc.replication import records
-from fedauc.replication.archive import ArchiveTask
-from fedauc.replication.filesystem import MissingFileError
-from fedauc.replication.generation import Generation, create_initial_generation
-from fedauc.replication.interface import HEARTBEATS_PER_TIMEOUT
-from fedauc.replication.messages import GenerationNotice, Message
-from fedauc.replication.node import ConsensusNode
-from fedauc.replication.participant import Participant
-from fedauc.replication.quorum import Trust
-from fedauc.replication.reported_commit import ObsoleteProcessError
-from fedauc.replication.scrub import verify_record
-from fedauc.replication.seal import SealResult, write_seal
-from fedauc.replication.store import LogStore, Operation, StoreLimits
-from fedauc.replication.transfer import FetchTask, ForeignLogError
-from fedauc.replication.voter_file import VoterState, load_voter_state, write_voter_state
+from fedauc.replication.consensus.messages import GenerationNotice, Message
+from fedauc.replication.consensus.node import ConsensusNode
+from fedauc.replication.consensus.quorum import Trust
+from fedauc.replication.contract import records
+from fedauc.replication.contract.archive import ArchiveTask
+from fedauc.replication.contract.filesystem import MissingFileError
+from fedauc.replication.contract.generation import Generation, create_initial_generation
+from fedauc.replication.contract.interface import HEARTBEATS_PER_TIMEOUT
+from fedauc.replication.generations.participant import Participant
+from fedauc.replication.generations.transfer import FetchTask, ForeignLogError
+from fedauc.replication.storage.reported_commit import ObsoleteProcessError
+from fedauc.replication.storage.scrub import verify_record
+from fedauc.replication.storage.seal import SealResult, write_seal
+from fedauc.replication.storage.store import LogStore, Operation, StoreLimits
+from fedauc.replication.storage.voter_file import VoterState, load_voter_state, write_voter_state
 from fedauc.timeouts import TIMEOUTS
 from testing.deterministic.archive import SimulatedArchive
 from testing.deterministic.disk import SimulatedDisk

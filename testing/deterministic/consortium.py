@@ -7,20 +7,20 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.data.rows import MemberRows
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.member_messages import Assignment, RoundModel
 from fedauc.protocol.operator_messages import Baseline, SubmitJob
-from fedauc.rounds.records import compute_digest
+from fedauc.rounds.state.records import compute_digest
+from fedauc.training.contract.increments import Increments, join_broadcast
+from fedauc.training.contract.interface import Engine
+from fedauc.training.contract.payload import LocalUpdate
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.holdout import select_probe_rows
-from fedauc.training.holdout_chunks import Part, encode_holdout_chunks
-from fedauc.training.increments import Increments, join_broadcast
-from fedauc.training.interface import Engine
-from fedauc.training.local import create_local_trainer
-from fedauc.training.payload import LocalUpdate
+from fedauc.training.holdout.chunks import Part, encode_holdout_chunks
+from fedauc.training.holdout.parts import select_probe_rows
+from fedauc.training.member.local import create_local_trainer
 from testing.deterministic.tracing_engine import TracingEngine, create_update
 
 _INPUT_WIDTH = 3

@@ -6,15 +6,15 @@ from concurrent.futures import Future
 from typing import Any
 
 from fedauc.protocol.member_messages import MemberMessage
-from fedauc.rounds.coordinator import Coordinator
-from fedauc.rounds.environment import Environment
-from fedauc.rounds.ingest import Ingest
-from fedauc.rounds.member_link import MemberLink, ProtocolError
-from fedauc.rounds.records import VersionCommitted
-from fedauc.rounds.role_messages import RoleMessage
-from fedauc.rounds.state import decode_state, encode_state
-from fedauc.rounds.worker_messages import CoordinatorMessage, Propose, WorkerMessage
-from fedauc.training.interface import Engine, TrainingError
+from fedauc.rounds.messages.environment import Environment
+from fedauc.rounds.messages.role_messages import RoleMessage
+from fedauc.rounds.messages.worker_messages import CoordinatorMessage, Propose, WorkerMessage
+from fedauc.rounds.replica.coordinator import Coordinator
+from fedauc.rounds.state.records import VersionCommitted
+from fedauc.rounds.state.replicated_state import decode_state, encode_state
+from fedauc.rounds.worker.ingest import Ingest
+from fedauc.rounds.worker.member_link import MemberLink, ProtocolError
+from fedauc.training.contract.interface import Engine, TrainingError
 from testing.deterministic.cluster import ELECTION_TIMEOUT_SECONDS, ReplicaProcess
 from testing.deterministic.scheduler import Channel, Process
 

@@ -9,7 +9,8 @@
 from collections.abc import Callable
 from random import Random
 
-from fedauc.replication import records, segments
+from fedauc.replication.contract import records
+from fedauc.replication.storage import segments
 from testing.deterministic.cluster import Cluster
 from testing.deterministic.disk import Change, SimulatedDisk
 

@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
-from fedauc.replication.filesystem import DIRECTORY, MissingFileError
+from fedauc.replication.contract.filesystem import DIRECTORY, MissingFileError
 
 Change = tuple[int, bytes | None]  # (offset, data) of a write, or (size, None) of a truncation.
 

@@ -12,10 +12,10 @@ from fedauc.evaluation.figures import compute_figures
 from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask, Layout
 from fedauc.protocol.member_messages import Assignment, RoundModel
 from fedauc.protocol.operator_messages import SubmitEvaluation
-from fedauc.replication.interface import EntryUnavailableError
-from fedauc.rounds.evaluation_submission import create_evaluation_record
-from fedauc.rounds.records import EvaluationCommitted, JobStarted, decode_record
-from fedauc.training.payload import LocalUpdate
+from fedauc.replication.contract.interface import EntryUnavailableError
+from fedauc.rounds.leader.evaluation_submission import create_evaluation_record
+from fedauc.rounds.state.records import EvaluationCommitted, JobStarted, decode_record
+from fedauc.training.contract.payload import LocalUpdate
 from testing.count_sums import create_rows, get_counts
 from testing.deterministic.cluster import Cluster
 from testing.deterministic.coordinator_host import CoordinatorHost

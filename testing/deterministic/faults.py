@@ -8,7 +8,7 @@ import itertools
 from collections.abc import Callable
 from functools import partial
 
-from fedauc.replication.messages import AppendResponse, Message, VoteRequest, VoteResponse
+from fedauc.replication.consensus.messages import AppendResponse, Message, VoteRequest, VoteResponse
 from testing.deterministic.cluster import Cluster, Conditions, ReplicaProcess
 from testing.deterministic.damage import DAMAGE_KINDS, DamageInjector
 from testing.deterministic.file_faults import FileFaults

@@ -6,8 +6,8 @@ status reports recovery, its disk must hold every committed entry.
 
 from collections.abc import Callable
 
-from fedauc.replication.filesystem import MissingFileError
-from fedauc.replication.offline import ReadOnlyLog
+from fedauc.replication.contract.filesystem import MissingFileError
+from fedauc.replication.storage.offline import ReadOnlyLog
 from testing.deterministic.cluster import Cluster, ReplicaProcess
 from testing.deterministic.damage import DamageInjector
 from testing.deterministic.scheduler import ViolationError

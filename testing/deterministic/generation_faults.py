@@ -4,7 +4,7 @@ import itertools
 from collections import defaultdict
 from collections.abc import Callable
 
-from fedauc.replication.messages import AppendResponse, GenerationNotice, Message
+from fedauc.replication.consensus.messages import AppendResponse, GenerationNotice, Message
 from testing.deterministic.cluster import Backup, Cluster, Conditions, list_machines
 
 _POLL_SECONDS = 0.1

@@ -9,7 +9,7 @@ from contextlib import suppress
 from functools import partial
 
 from fedauc.protocol.member_messages import WorkerHost
-from fedauc.replication.generation import Generation, GenerationError
+from fedauc.replication.contract.generation import Generation, GenerationError
 from testing.deterministic.cluster import Cluster, list_machines
 from testing.deterministic.coordinator_host import CoordinatorHost, WorkerProcess
 from testing.deterministic.generation_faults import GenerationFaults

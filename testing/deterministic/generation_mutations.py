@@ -2,15 +2,16 @@
 
 from typing import Any
 
-from fedauc.replication import archive_watch, planning, quorum
-from fedauc.replication.archiver import Archiver
-from fedauc.replication.generation import Generation
-from fedauc.replication.leader import Leader
-from fedauc.replication.participant import Participant
-from fedauc.replication.quorum import Trust
-from fedauc.replication.state import ReplicaState
-from fedauc.replication.transfer import Transfer
-from fedauc.replication.voter_file import VoterState
+from fedauc.replication.consensus import archive_watch, quorum
+from fedauc.replication.consensus.archiver import Archiver
+from fedauc.replication.consensus.leader import Leader
+from fedauc.replication.consensus.quorum import Trust
+from fedauc.replication.consensus.state import ReplicaState
+from fedauc.replication.contract.generation import Generation
+from fedauc.replication.generations import planning
+from fedauc.replication.generations.participant import Participant
+from fedauc.replication.generations.transfer import Transfer
+from fedauc.replication.storage.voter_file import VoterState
 from testing.deterministic import operator
 from testing.deterministic.mutation import Mutation
 

@@ -9,9 +9,9 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 
-from fedauc.replication.filesystem import StorageError
-from fedauc.replication.generation import Generation, GenerationError
-from fedauc.replication.transfer import MISSING_BASE
+from fedauc.replication.contract.filesystem import StorageError
+from fedauc.replication.contract.generation import Generation, GenerationError
+from fedauc.replication.generations.transfer import MISSING_BASE
 from testing.deterministic.cluster import Cluster, list_machines
 from testing.deterministic.generation_faults import GenerationFaults
 from testing.deterministic.liveness import MAX_RESUME_SECONDS

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from fedauc.simulation.bottleneck import Bottleneck, Stream
+from fedauc.simulation.network.bottleneck import Bottleneck, Stream
 from fedauc.transport.credit import REPORT_FORMAT, CreditFlow, CreditReport
 from fedauc.transport.link import Link, LinkState
 from testing.deterministic.scheduler import Scheduler

@@ -7,7 +7,7 @@ majority, the core, and gives each other replica a fault that lasts until commit
 import math
 from collections.abc import Callable
 
-from fedauc.replication.quorum import count_majority
+from fedauc.replication.consensus.quorum import count_majority
 from testing.deterministic.cluster import Cluster, Conditions
 from testing.deterministic.damage import DamageInjector
 

@@ -16,12 +16,12 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from typing import NamedTuple
 
-from fedauc.replication.generation import INITIAL_DIGEST, Generation
-from fedauc.replication.interface import EntryUnavailableError
-from fedauc.replication.node import ConsensusNode
-from fedauc.replication.offline import ReadOnlyLog
-from fedauc.replication.planning import ForcedPlan
-from fedauc.replication.quorum import count_majority
+from fedauc.replication.consensus.node import ConsensusNode
+from fedauc.replication.consensus.quorum import count_majority
+from fedauc.replication.contract.generation import INITIAL_DIGEST, Generation
+from fedauc.replication.contract.interface import EntryUnavailableError
+from fedauc.replication.generations.planning import ForcedPlan
+from fedauc.replication.storage.offline import ReadOnlyLog
 from testing.deterministic.archive import SimulatedArchive
 from testing.deterministic.disk import SimulatedDisk
 from testing.deterministic.scheduler import ViolationError

@@ -26,10 +26,13 @@ from fedauc.protocol.member_messages import (
     WorkerHost,
 )
 from fedauc.protocol.promoted_model import PromotedModel
-from fedauc.rounds.member_link import MemberLink
-from fedauc.simulation.conflicting_update import create_conflicting_update, find_gradient_offset
+from fedauc.rounds.worker.member_link import MemberLink
+from fedauc.simulation.members.conflicting_update import (
+    create_conflicting_update,
+    find_gradient_offset,
+)
 from fedauc.simulation.recording import RecordedSession, Recorder
-from fedauc.training import payload
+from fedauc.training.contract import payload
 from testing.deterministic.coordinator_host import WorkerProcess
 from testing.deterministic.model_store import VirtualModelStore
 from testing.deterministic.privacy_checker import PrivacyChecker

@@ -9,26 +9,27 @@ from fedauc.masking.leader import LeaderAggregator
 from fedauc.member.promoted_model import PromotionFollower
 from fedauc.member.session import MemberSession
 from fedauc.protocol.member_messages import RoundModel
-from fedauc.replication import chain, records, startup
-from fedauc.replication.election import Election
-from fedauc.replication.follower import Follower
-from fedauc.replication.leader import Leader
-from fedauc.replication.node import ConsensusNode
-from fedauc.replication.store import LogStore
-from fedauc.rounds import subscriptions as subscriptions_module
-from fedauc.rounds import training_driver
-from fedauc.rounds.epochs import Epochs
-from fedauc.rounds.helper import Helper
-from fedauc.rounds.ingest import Ingest
-from fedauc.rounds.masked_sum import MaskedSum
-from fedauc.rounds.model_state import ModelState
-from fedauc.rounds.promotion_delivery import PromotionDelivery
-from fedauc.rounds.quorum import Quorum
-from fedauc.rounds.relay import Relay
-from fedauc.rounds.roles import ReplicaRoles, _Epoch
-from fedauc.rounds.subscriptions import Subscriptions
-from fedauc.rounds.worker_messages import Publish
-from fedauc.training import sum_planner
+from fedauc.replication.consensus.election import Election
+from fedauc.replication.consensus.follower import Follower
+from fedauc.replication.consensus.leader import Leader
+from fedauc.replication.consensus.node import ConsensusNode
+from fedauc.replication.contract import records
+from fedauc.replication.storage import chain, startup
+from fedauc.replication.storage.store import LogStore
+from fedauc.rounds.leader import training_driver
+from fedauc.rounds.leader.epochs import Epochs
+from fedauc.rounds.leader.masked_sum import MaskedSum
+from fedauc.rounds.messages.worker_messages import Publish
+from fedauc.rounds.policy.quorum import Quorum
+from fedauc.rounds.roles.helper import Helper
+from fedauc.rounds.roles.replica_roles import ReplicaRoles, _Epoch
+from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.worker import subscriptions as subscriptions_module
+from fedauc.rounds.worker.ingest import Ingest
+from fedauc.rounds.worker.promotion_delivery import PromotionDelivery
+from fedauc.rounds.worker.relay import Relay
+from fedauc.rounds.worker.subscriptions import Subscriptions
+from fedauc.training.leader import sum_planner
 from testing.deterministic.generation_mutations import GENERATION_MUTATIONS
 from testing.deterministic.mutation import Mutation
 

@@ -14,10 +14,10 @@ from msgspec.structs import replace
 from fedauc.pki.identity import DEFAULT_MODEL, Enrollment, RowCeilings
 from fedauc.protocol.member_messages import Leadership, Notice, ReplicaMessage
 from fedauc.protocol.operator_messages import AnnounceJob
-from fedauc.replication.interface import EntryUnavailableError
-from fedauc.rounds.coordinator import Coordinator
-from fedauc.rounds.records import ChunkStored, MembersEnrolled, compute_digest
-from fedauc.rounds.submission import create_queue_record
+from fedauc.replication.contract.interface import EntryUnavailableError
+from fedauc.rounds.leader.submission import create_queue_record
+from fedauc.rounds.replica.coordinator import Coordinator
+from fedauc.rounds.state.records import ChunkStored, MembersEnrolled, compute_digest
 from fedauc.simulation.checker.events import Event
 from fedauc.simulation.recording import Recorder
 from testing.deterministic.cluster import Cluster

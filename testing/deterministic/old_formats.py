@@ -2,7 +2,7 @@
 
 import msgspec
 
-from fedauc.replication import records
+from fedauc.replication.contract import records
 from testing.deterministic.cluster import Cluster
 from testing.deterministic.disk import SimulatedDisk
 

@@ -8,11 +8,15 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from typing import TypeVar
 
-from fedauc.replication.archive import archive_generation, read_archive_end
-from fedauc.replication.generation import Generation, GenerationError, Voter
-from fedauc.replication.interface import DirectoryReport
-from fedauc.replication.participant import Participant
-from fedauc.replication.planning import ForcedPlan, plan_forced_generation, plan_generation
+from fedauc.replication.contract.archive import archive_generation, read_archive_end
+from fedauc.replication.contract.generation import Generation, GenerationError, Voter
+from fedauc.replication.contract.interface import DirectoryReport
+from fedauc.replication.generations.participant import Participant
+from fedauc.replication.generations.planning import (
+    ForcedPlan,
+    plan_forced_generation,
+    plan_generation,
+)
 from testing.deterministic.cluster import Cluster
 
 Result = TypeVar("Result")

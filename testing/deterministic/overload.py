@@ -23,9 +23,14 @@ from fedauc.protocol.member_messages import (
     Update,
     WorkerHost,
 )
-from fedauc.replication.messages import AppendRequest, Heartbeat, Message, Vote
-from fedauc.rounds.records import ChunkStored, MembersEnrolled, VersionCommitted, decode_record
-from fedauc.rounds.role_messages import RoleMessage
+from fedauc.replication.consensus.messages import AppendRequest, Heartbeat, Message, Vote
+from fedauc.rounds.messages.role_messages import RoleMessage
+from fedauc.rounds.state.records import (
+    ChunkStored,
+    MembersEnrolled,
+    VersionCommitted,
+    decode_record,
+)
 from fedauc.simulation.recording import Recorder
 from testing.deterministic.cluster import TICK_SECONDS, Cluster, ReplicaProcess
 from testing.deterministic.consortium import Consortium

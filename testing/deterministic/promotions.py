@@ -2,9 +2,9 @@
 
 from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.operator_messages import ManualPromotion
-from fedauc.rounds.coordinator import Coordinator
-from fedauc.rounds.model_state import ModelState
-from fedauc.rounds.records import VersionPromoted
+from fedauc.rounds.replica.coordinator import Coordinator
+from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.records import VersionPromoted
 from fedauc.simulation.checker.events import ModelFileInspected, PromotionObserved
 from fedauc.simulation.recording import Recorder, summarize_model
 from testing.deterministic.member_host import MemberHost

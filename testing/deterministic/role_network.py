@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from fedauc.rounds.role_messages import RoleMessage
+from fedauc.rounds.messages.role_messages import RoleMessage
 from testing.deterministic.cluster import Cluster, list_machines
 from testing.deterministic.coordinator_host import CoordinatorHost
 from testing.deterministic.privacy_checker import PrivacyChecker

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from functools import partial
 
-from fedauc.simulation.bottleneck import Stream
+from fedauc.simulation.network.bottleneck import Stream
 from testing.deterministic.false_reports import FALSE_REPORTS, FalseReports, start_hostile_member
 from testing.deterministic.links import Endpoint, FlowEnd, Machine, connect_endpoints
 from testing.deterministic.scheduler import Scheduler

@@ -10,8 +10,13 @@ from functools import partial
 
 from fedauc.protocol.member_messages import WorkerHost
 from fedauc.protocol.operator_messages import AnnounceJob
-from fedauc.replication.interface import EntryUnavailableError
-from fedauc.rounds.records import ChunkStored, MembersEnrolled, VersionCommitted, decode_record
+from fedauc.replication.contract.interface import EntryUnavailableError
+from fedauc.rounds.state.records import (
+    ChunkStored,
+    MembersEnrolled,
+    VersionCommitted,
+    decode_record,
+)
 from fedauc.simulation.checker.events import Event, PayloadLocation
 from fedauc.simulation.checker.history import check_history
 from fedauc.simulation.recording import Recorder

@@ -16,11 +16,11 @@ from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.masking.plan import create_plan
 from fedauc.masking.quantization import quantize_vectors
 from fedauc.masking.summaries import Summaries
-from fedauc.rounds.records import VersionCommitted
+from fedauc.rounds.state.records import VersionCommitted
 from fedauc.screening.interface import LevelRatios
-from fedauc.training.increments import Increments
-from fedauc.training.interface import MemberPlan, OpenedSum, Snapshot, TrainingPlan
-from fedauc.training.payload import LocalUpdate
+from fedauc.training.contract.increments import Increments
+from fedauc.training.contract.interface import MemberPlan, OpenedSum, Snapshot, TrainingPlan
+from fedauc.training.contract.payload import LocalUpdate
 from testing.deterministic.scheduler import ViolationError
 
 _PARAMETER_COUNT = 16

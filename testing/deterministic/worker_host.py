@@ -1,4 +1,4 @@
-"""Worker hosts around the real `Relay`, wired as in `coordinator/worker_host.py`.
+"""Worker hosts around the real `Relay`, wired as in `coordinator/workers/worker_host.py`.
 
 Each end notices the loss of their connection at a time of its own. Until the host does, its workers
 serve members from old state, even if the replica has already accepted the host's successor.
@@ -9,8 +9,8 @@ from collections.abc import Sequence
 from functools import partial
 
 from fedauc.protocol.member_messages import WorkerHost
-from fedauc.rounds.relay import Relay
-from fedauc.rounds.worker_messages import CoordinatorMessage, PartialSum, WorkerMessage
+from fedauc.rounds.messages.worker_messages import CoordinatorMessage, PartialSum, WorkerMessage
+from fedauc.rounds.worker.relay import Relay
 from testing.deterministic.cluster import Cluster
 from testing.deterministic.coordinator_host import CoordinatorHost, WorkerProcess
 from testing.deterministic.faults import Faults

@@ -4,7 +4,12 @@ import pytest
 from fedauc.algorithms.factory import create_model, transfer_weights
 from fedauc.algorithms.model import MAX_PARAMETER_COUNT, ModelError, ModelSettings
 from fedauc.algorithms.network import list_continuous_inputs
-from fedauc.data.spec import MAX_INPUT_WIDTH, CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.data.features.spec import (
+    MAX_INPUT_WIDTH,
+    CategoricalFeature,
+    FeatureSpec,
+    NumericFeature,
+)
 from fedauc.protocol.member_messages import MAX_UPDATE_BYTES
 
 

@@ -4,7 +4,7 @@ import torch
 
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import ModelError, ModelSettings
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import run_rounds
 from tests.training.support import create_consortium
 

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from fedauc.algorithms.factory import create_model, create_spec_model, list_used_columns
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.working_set import WorkingSet, find_used_terms
-from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.data.features.spec import CategoricalFeature, FeatureSpec, NumericFeature
 
 SETTINGS = ModelSettings(unit_count=5, head_size=3)
 

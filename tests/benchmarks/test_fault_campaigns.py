@@ -7,7 +7,7 @@ from benchmarks.faults.distributed_check import find_cluster_outages
 from benchmarks.faults.distributed_faults import select_targets
 from benchmarks.faults.fault_campaign import create_scenario
 from fedauc.protocol.operator_messages import ReplicaStatus
-from fedauc.replication.interface import LogStatus
+from fedauc.replication.contract.interface import LogStatus
 from fedauc.simulation.checker.events import MajorityLost, UpdateSent
 from fedauc.simulation.checker.masked_sum import unmask_payload
 from fedauc.simulation.scenario import ACTIONS_BY_TARGET, Scenario

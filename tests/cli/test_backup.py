@@ -4,9 +4,9 @@ import pytest
 from typer.testing import CliRunner
 
 from fedauc.cli.main import app
-from fedauc.replication import records
-from fedauc.replication.filesystem import lock_directory
-from fedauc.replication.store import LogStore, StoreLimits
+from fedauc.replication.contract import records
+from fedauc.replication.contract.filesystem import lock_directory
+from fedauc.replication.storage.store import LogStore, StoreLimits
 from tests.coordinator.runbook import MANUAL_DIRECTORY, read_manual_block, run_manual_script
 from tests.replication.test_store import flush_store
 

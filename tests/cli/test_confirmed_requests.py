@@ -3,8 +3,8 @@ from typer.testing import CliRunner
 
 from fedauc.api import Cluster
 from fedauc.cli.main import app
-from fedauc.client.connection import ClusterConnection, UnavailableError
-from fedauc.client.key_changes import fetch_allowlist
+from fedauc.client.operator.connection import ClusterConnection, UnavailableError
+from fedauc.client.operator.key_changes import fetch_allowlist
 from fedauc.pki.allowlist import Allowlist
 from fedauc.protocol.operator_messages import Revoke
 from tests.coordinator.live_cluster import run_cluster

@@ -13,9 +13,9 @@ import pytest
 
 from fedauc.api import Cluster
 from fedauc.cli.enroll import OFFLINE_NOTE, enroll_identity
-from fedauc.client import key_changes
-from fedauc.client.connection import ClusterConnection
-from fedauc.client.key_changes import fetch_allowlist
+from fedauc.client.operator import key_changes
+from fedauc.client.operator.connection import ClusterConnection
+from fedauc.client.operator.key_changes import fetch_allowlist
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import (
     Applicant,

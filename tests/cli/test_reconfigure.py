@@ -10,15 +10,15 @@ from contextlib import closing
 import pytest
 
 from fedauc.cli.reconfigure import reconfigure_replicas
-from fedauc.client.generation_connection import GenerationConnection
+from fedauc.client.operator.generation_connection import GenerationConnection
 from fedauc.deployment.archive_store import ArchiveStore
 from fedauc.deployment.authority_directory import load_authority, load_authority_config
 from fedauc.deployment.config import load_operator_config, load_replica_config
 from fedauc.pki.authority_signatures import sign_delegation, sign_generation
 from fedauc.pki.generation_pin import PIN_FILE, write_pin
 from fedauc.protocol import generation_messages as api
-from fedauc.replication.generation import GenerationError, create_initial_generation
-from fedauc.replication.planning import plan_generation
+from fedauc.replication.contract.generation import GenerationError, create_initial_generation
+from fedauc.replication.generations.planning import plan_generation
 from testing.live_directory import copy_live_directory
 from tests.coordinator.runbook import open_runbook
 from tests.support import wait_until
@@ -39,7 +39,7 @@ async def await_and_exit(self, request, *arguments):
 setattr(owner, {name!r}, await_and_exit if inspect.iscoroutinefunction(function) else call_and_exit)
 main()
 """
-CALL_REPLICA = "fedauc.client.generation_connection.GenerationConnection.call_replica"
+CALL_REPLICA = "fedauc.client.operator.generation_connection.GenerationConnection.call_replica"
 WRITE_PIN = "fedauc.pki.generation_pin.write_pin"
 ARCHIVE_GENERATION = "fedauc.client.reconfiguration.forced.archive_generation"
 

@@ -8,12 +8,12 @@ import pytest
 
 from fedauc.api import Cluster
 from fedauc.cli.revoke import revoke_identity
-from fedauc.client.async_cluster import AsyncCluster
+from fedauc.client.operator.async_cluster import AsyncCluster
 from fedauc.deployment.provisioning import (
     enroll_members,
 )
 from fedauc.deployment.roster import Roster
-from fedauc.rounds.records import MembersEnrolled, decode_record
+from fedauc.rounds.state.records import MembersEnrolled, decode_record
 from testing.credentials import enroll_copy
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 from tests.support import wait_until

@@ -5,15 +5,15 @@ from typer import Typer
 from typer.testing import CliRunner
 
 from fedauc.cli.status import show_status
-from fedauc.client.connection import UnavailableError
+from fedauc.client.operator.connection import UnavailableError
 from fedauc.protocol.operator_messages import ReplicaStatus
-from fedauc.replication.generation import create_initial_generation
-from fedauc.replication.interface import LogStatus
+from fedauc.replication.contract.generation import create_initial_generation
+from fedauc.replication.contract.interface import LogStatus
 
 
 @pytest.mark.parametrize("options", [[], ["--json"]])
 def test_replicas_are_shown_if_the_newest_job_cannot_be_read(monkeypatch, options):
-    monkeypatch.setattr("fedauc.client.cluster.Cluster", cluster_type := MagicMock())
+    monkeypatch.setattr("fedauc.client.operator.cluster.Cluster", cluster_type := MagicMock())
     cluster = cluster_type().__enter__()
     replica = ReplicaStatus(0, LogStatus("leader", 4711, 0, 9, 9), 5, True, 3, [])
     cluster.get_replica_statuses.return_value = [replica]

@@ -7,8 +7,8 @@ import pytest
 
 from fedauc.api import export_onnx, predict_table
 from fedauc.data.errors import DataError
-from fedauc.data.loading import read_holdout
-from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec
+from fedauc.data.features.spec import CategoricalFeature, FeatureSettings, FeatureSpec
+from fedauc.data.partitions.loading import read_holdout
 from testing.category_tables import compute_digests
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import fit_holdout

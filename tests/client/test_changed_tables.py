@@ -9,8 +9,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedauc.api import FedaucError, JobSpec
-from fedauc.client import job_upload
-from fedauc.client.submission import read_file_versions
+from fedauc.client.jobs import upload as job_upload
+from fedauc.client.jobs.submission import read_file_versions
 from tests.coordinator.live_cluster import run_cluster
 
 

@@ -8,7 +8,7 @@ import pytest
 from fedauc.algorithms.comparison import estimate_auc
 from fedauc.algorithms.model import ModelSettings
 from fedauc.api import JobSpec, TrainedModel, compare_models, evaluate_model
-from fedauc.client.submission import read_job_holdout
+from fedauc.client.jobs.submission import read_job_holdout
 
 
 def create_table(seed, rows_per_card):

@@ -7,11 +7,11 @@ import msgspec
 import pytest
 
 from benchmarks.faults.faulty_link import BOTH_DIRECTIONS, HOST, FaultyLink
-from fedauc.client.connection import CONTROL_LIMITS, ClusterConnection, UnavailableError
+from fedauc.client.operator.connection import CONTROL_LIMITS, ClusterConnection, UnavailableError
 from fedauc.deployment.config import ReplicaAddress, load_operator_config, load_replica_config
 from fedauc.deployment.provisioning import create_deployment
 from fedauc.protocol import operator_messages as api
-from fedauc.replication.interface import LogStatus
+from fedauc.replication.contract.interface import LogStatus
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import serve
 from tests.transport.support import close_after_test, run_in_loop

@@ -5,7 +5,7 @@ import pytest
 
 from fedauc.api import Predictor
 from fedauc.data.errors import DataError
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from tests.client.support import create_basis_model
 from tests.data.support import write_parquet
 

@@ -5,9 +5,9 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.client.declared_outputs import scale_declared_outputs
-from fedauc.client.submission import read_job_holdout
-from fedauc.data.spec import FeatureSettings, FeatureSpec, NumericFeature
+from fedauc.client.jobs.declared_outputs import scale_declared_outputs
+from fedauc.client.jobs.submission import read_job_holdout
+from fedauc.data.features.spec import FeatureSettings, FeatureSpec, NumericFeature
 from fedauc.protocol.job import JobSpec
 from testing import in_process
 from tests.client.support import create_basis_model

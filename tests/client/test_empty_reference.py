@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedauc.client.submission import read_job_holdout
+from fedauc.client.jobs.submission import read_job_holdout
 from fedauc.protocol.job import load_job_spec
 
 

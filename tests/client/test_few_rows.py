@@ -9,8 +9,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedauc.api import FedaucError, Predictor
-from fedauc.client.few_rows import FewRowsEncoder
-from fedauc.client.scorer import Scorer
+from fedauc.client.scoring.few_rows import FewRowsEncoder
+from fedauc.client.scoring.scorer import Scorer
 from testing.random_rules import encode_table
 from tests.client.test_rules import create_model
 

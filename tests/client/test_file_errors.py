@@ -14,7 +14,7 @@ import pyarrow as pa
 import pytest
 
 from fedauc.api import FedaucError, Predictor, export_onnx, predict_table, save_model
-from fedauc.client.async_cluster import AsyncCluster
+from fedauc.client.operator.async_cluster import AsyncCluster
 from fedauc.protocol.job import load_job_spec
 from tests.client.support import create_basis_model
 from tests.data.support import create_table, fit_holdout, replace_column

@@ -3,8 +3,8 @@
 import pytest
 
 from fedauc.api import JobSpec
-from fedauc.client.job_check import check_job
-from fedauc.client.submission import create_request, read_job_holdout
+from fedauc.client.jobs.check import check_job
+from fedauc.client.jobs.submission import create_request, read_job_holdout
 from tests.client.test_changed_tables import write_table
 from tests.client.test_file_errors import catch_error
 

@@ -16,12 +16,12 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.cli.main import app
 from fedauc.client import model_file
 from fedauc.client.model_file import ModelFileError, load_model, save_model
-from fedauc.client.onnx_export import export_onnx
+from fedauc.client.onnx.export import export_onnx
 from fedauc.client.prediction import Predictor, predict_table
-from fedauc.data import tables
 from fedauc.data.csv import parsing as csv_parsing
 from fedauc.data.errors import DataError
-from fedauc.data.spec import CategoricalFeature, FeatureSpec
+from fedauc.data.features.spec import CategoricalFeature, FeatureSpec
+from fedauc.data.tables import reading as tables
 from tests.data.models import create_trained_model, run_onnx
 from tests.data.support import create_table, fit_holdout, write_parquet
 

@@ -14,8 +14,13 @@ from fedauc.algorithms.factory import create_model, create_spec_model, transfer_
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.row_metric import RowMetric, fit_metric_factors
 from fedauc.api import Predictor, export_onnx, load_model, predict_table, save_model
-from fedauc.data.holdout import read_holdout
-from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec, NumericFeature
+from fedauc.data.features.spec import (
+    CategoricalFeature,
+    FeatureSettings,
+    FeatureSpec,
+    NumericFeature,
+)
+from fedauc.data.holdout.reading import read_holdout
 from fedauc.errors import FedaucError
 from testing.category_tables import create_shop_table, list_shops
 from testing.random_rules import add_random_rules

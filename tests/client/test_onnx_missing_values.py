@@ -7,7 +7,7 @@ import torch
 from torch import nn
 
 from fedauc.api import FedaucError, export_onnx, predict_table
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from tests.client.support import create_basis_model, run_onnx_outputs
 
 KNOTS = (-3.0, 0.0, 3.0)

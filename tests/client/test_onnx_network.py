@@ -7,7 +7,7 @@ import pyarrow.csv
 import pytest
 
 from fedauc.api import export_onnx, load_model, predict_table, save_model
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from tests.client.support import create_basis_model, run_onnx_outputs
 
 RELEASED_DIRECTORY = Path(__file__).with_name("released")

@@ -10,9 +10,9 @@ import pytest
 from onnx.reference import ReferenceEvaluator
 
 from fedauc.api import FedaucError, export_onnx, predict_table
-from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
-from fedauc.data.spellings import LEADING_CHARACTERS, TRAILING_CHARACTERS
-from fedauc.data.value_matching import KeyRules, ValueMatcher
+from fedauc.data.features.spec import CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.data.features.spellings import LEADING_CHARACTERS, TRAILING_CHARACTERS
+from fedauc.data.features.value_matching import KeyRules, ValueMatcher
 from testing.category_tables import compute_digests
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.client.test_cell_readings import fit_model

@@ -24,8 +24,8 @@ from fedauc.api import (
     save_model,
 )
 from fedauc.cli.main import app
-from fedauc.data.spec import LabelValues
-from fedauc.data.split import Split
+from fedauc.data.features.spec import LabelValues
+from fedauc.data.features.split import Split
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import fit_holdout, write_parquet
 

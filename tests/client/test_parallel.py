@@ -4,7 +4,7 @@ from multiprocessing.connection import Connection
 
 import pytest
 
-from fedauc.client.parallel import map_on_processes
+from fedauc.client.scoring.parallel import map_on_processes
 from fedauc.data.errors import DataError
 from fedauc.errors import FedaucError
 

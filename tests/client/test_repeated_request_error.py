@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from fedauc.client.connection import ClusterConnection, UnavailableError
+from fedauc.client.operator.connection import ClusterConnection, UnavailableError
 from fedauc.protocol import operator_messages as api
 from testing.credentials import create_offline_config
 

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedauc.api import FedaucError, JobSpec
-from fedauc.client import job_upload
+from fedauc.client.jobs import upload as job_upload
 from tests.coordinator.live_cluster import run_cluster
 
 

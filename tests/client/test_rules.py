@@ -21,14 +21,14 @@ from fedauc.api import (
     predict_table,
     save_model,
 )
-from fedauc.client.baseline import score_baseline
-from fedauc.client.onnx_graph import IR_VERSION, GraphBuilder
-from fedauc.client.onnx_inputs import add_encoded_inputs
-from fedauc.client.scorer import Scorer
-from fedauc.client.submission import read_job_holdout
-from fedauc.client.used_columns import list_used_columns
-from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
-from fedauc.training.holdout import compute_report_mask
+from fedauc.client.jobs.baseline import score_baseline
+from fedauc.client.jobs.submission import read_job_holdout
+from fedauc.client.onnx.graph import IR_VERSION, GraphBuilder
+from fedauc.client.onnx.inputs import add_encoded_inputs
+from fedauc.client.scoring.scorer import Scorer
+from fedauc.client.scoring.used_columns import list_used_columns
+from fedauc.data.features.spec import CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.training.holdout.parts import compute_report_mask
 from fedauc.trees.ensemble import NETWORK_ALONE, encode_ensemble
 from testing.random_rules import add_random_rules, compute_bins, encode_table
 from tests.client.support import create_basis_model, run_onnx_outputs

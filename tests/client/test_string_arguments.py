@@ -10,7 +10,7 @@ import safetensors.numpy
 from fedauc.algorithms.factory import add_module_signature
 from fedauc.algorithms.model import ModelSettings
 from fedauc.api import FedaucError, Predictor, extend_consent, predict_table, save_model
-from fedauc.data.spec import FeatureSettings, LabelValues
+from fedauc.data.features.spec import FeatureSettings, LabelValues
 from testing.window_bank import WindowBank
 from tests.client.test_model_file import MODULE_SOURCE
 from tests.data.models import create_trained_model

@@ -12,9 +12,9 @@ from fedauc.algorithms.factory import (
 )
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.api import JobSpec, TrainedModel, predict_table
-from fedauc.client.baseline import score_baseline
-from fedauc.client.submission import create_request, read_job_holdout
-from fedauc.data.spec import FeatureSpec
+from fedauc.client.jobs.baseline import score_baseline
+from fedauc.client.jobs.submission import create_request, read_job_holdout
+from fedauc.data.features.spec import FeatureSpec
 from fedauc.protocol.job import convert_settings
 
 

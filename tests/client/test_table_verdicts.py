@@ -10,8 +10,8 @@ import torch
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.algorithms.model import ModelSettings
 from fedauc.api import FedaucError, JobSpec, TrainedModel, predict_table
-from fedauc.client.job_check import check_job
-from fedauc.client.submission import read_job_holdout
+from fedauc.client.jobs.check import check_job
+from fedauc.client.jobs.submission import read_job_holdout
 from testing.table_corruptions import CORRUPTIONS, corrupt_table
 
 BUILT_IN = ModelSettings(hidden_sizes=())

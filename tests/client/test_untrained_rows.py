@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fedauc.api import compare_models, evaluate_model, load_model, save_model
 from fedauc.cli.evaluate import show_comparison, show_evaluation
-from fedauc.client.evaluation import UNCHANGED_DAYS_NOTE, UNCHANGED_VALUES_NOTE
+from fedauc.client.scoring.evaluation import UNCHANGED_DAYS_NOTE, UNCHANGED_VALUES_NOTE
 from testing.card_tables import ID_COLUMN
 from testing.split_tables import (
     NUMBER_COLUMNS,

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fedauc.algorithms.model import ModelSettings
 from fedauc.api import FedaucError, JobSpec
-from fedauc.client.submission import resolve_warm_start
+from fedauc.client.jobs.submission import resolve_warm_start
 from tests.client import test_modules
 from tests.client.support import create_basis_model
 from tests.client.test_modules import MODULE, SPEC, Network, assert_onnx_equals_predict

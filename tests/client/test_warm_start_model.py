@@ -3,8 +3,8 @@
 import msgspec
 import pytest
 
-from fedauc.client.submission import resolve_model, resolve_warm_start
-from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.client.jobs.submission import resolve_model, resolve_warm_start
+from fedauc.data.features.spec import CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.protocol.job import JobFileError, JobSpec, load_job_spec, validate_job_spec
 from tests.client.support import create_basis_model
 

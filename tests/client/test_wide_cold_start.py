@@ -5,8 +5,8 @@ import pytest
 
 from fedauc.algorithms.factory import add_square_terms, create_spec_model
 from fedauc.algorithms.model import MAX_PARAMETER_COUNT, ModelSettings
-from fedauc.client.submission import read_job_holdout
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.client.jobs.submission import read_job_holdout
+from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from fedauc.protocol.job import JobSpec
 from tests.data.support import write_parquet
 

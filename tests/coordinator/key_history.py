@@ -12,9 +12,9 @@ from unittest.mock import Mock
 
 import msgspec
 
-from fedauc.client.key_changes import create_roster_request, store_allowlist
-from fedauc.coordinator.control_port import ControlPortFilter
-from fedauc.coordinator.operator_api import OperatorApi
+from fedauc.client.operator.key_changes import create_roster_request, store_allowlist
+from fedauc.coordinator.api.operator_api import OperatorApi
+from fedauc.coordinator.peers.control_port import ControlPortFilter
 from fedauc.deployment.applicants import Applicant, ProvisioningError, get_output_directory
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import create_deployment, enroll_applicants
@@ -24,8 +24,8 @@ from fedauc.pki.authority import read_identity
 from fedauc.pki.certificates import read_certificate
 from fedauc.pki.identity import Identity
 from fedauc.protocol import operator_messages as api
-from fedauc.rounds.member_link import MemberLink, ProtocolError
-from fedauc.rounds.records import KeyChanged, decode_record
+from fedauc.rounds.state.records import KeyChanged, decode_record
+from fedauc.rounds.worker.member_link import MemberLink, ProtocolError
 from fedauc.transport.endpoints import RefusedError
 from testing.credentials import shift_wall_clock
 from tests.rounds.harness import System

@@ -12,7 +12,7 @@ from pathlib import Path
 import uvloop
 
 from fedauc.api import Cluster, JobSpec
-from fedauc.data.loading import list_member_files
+from fedauc.data.partitions.loading import list_member_files
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 from fedauc.deployment.config import (
     ReplicaAddress,
@@ -23,7 +23,7 @@ from fedauc.deployment.config import (
 )
 from fedauc.deployment.provisioning import create_deployment, enroll_members
 from fedauc.member.member import Member
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from testing.credentials import is_refused_as_revoked
 from tests.support import wait_until
 

@@ -11,7 +11,7 @@ from tempfile import mkdtemp
 
 from fedauc.deployment.arguments import parse_replica_address
 from fedauc.deployment.config import load_replica_config, save_config
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 from tests.support import wait_until
 

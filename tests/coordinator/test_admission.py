@@ -10,7 +10,7 @@ import pytest
 
 from fedauc.api import Cluster
 from fedauc.cli.revoke import revoke_identity
-from fedauc.coordinator.allowlist_file import ALLOWLIST_FILE, AllowlistFile
+from fedauc.coordinator.storage.allowlist_file import ALLOWLIST_FILE, AllowlistFile
 from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import Allowlist

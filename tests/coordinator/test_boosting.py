@@ -9,8 +9,8 @@ import tomli_w
 from sklearn.metrics import roc_auc_score
 
 from fedauc.api import FedaucError, Predictor, load_model, predict_table
-from fedauc.data.holdout import read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.holdout.reading import read_holdout
 from fedauc.data.synthetic.writing import SyntheticSettings
 from fedauc.member.promoted_model import MODEL_FILE
 from fedauc.trees.ensemble import decode_ensemble

@@ -7,11 +7,11 @@ from http.client import HTTPSConnection
 
 import pytest
 
-from fedauc.coordinator.fork_server import ForkServer
+from fedauc.coordinator.workers.fork_server import ForkServer
 from fedauc.deployment.config import ReplicaAddress, load_replica_config
 from fedauc.deployment.provisioning import Applicant, create_deployment, enroll_applicants
 from fedauc.pki import authority
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from tests.support import wait_until
 from tests.transport.support import HOST
 

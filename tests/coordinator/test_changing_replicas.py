@@ -4,7 +4,7 @@ import json
 from functools import partial
 
 from fedauc.pki.generation_pin import read_pin
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from testing.live_directory import copy_live_directory
 from tests.coordinator.runbook import open_runbook
 from tests.support import wait_until

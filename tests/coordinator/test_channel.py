@@ -3,7 +3,7 @@ from itertools import pairwise
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.coordinator.channel import Channel
+from fedauc.coordinator.workers.channel import Channel
 from fedauc.transport.frames import encode_header
 
 

@@ -3,10 +3,10 @@ from pathlib import Path
 
 import msgspec
 
-from fedauc.coordinator.checkpoint import load_checkpoint, save_checkpoint
+from fedauc.coordinator.storage.checkpoint import load_checkpoint, save_checkpoint
 from fedauc.pki.allowlist import Allowlist, KeyChange
-from fedauc.rounds.records import compute_digest
-from fedauc.rounds.state import ClusterState
+from fedauc.rounds.state.records import compute_digest
+from fedauc.rounds.state.replicated_state import ClusterState
 
 
 def test_only_an_intact_checkpoint_is_used(tmp_path):

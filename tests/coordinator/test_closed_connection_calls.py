@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import msgspec
 
-from fedauc.coordinator.operator_api import MAX_CONCURRENT_CALLS
+from fedauc.coordinator.api.operator_api import MAX_CONCURRENT_CALLS
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Identity
 from fedauc.protocol import operator_messages as api

@@ -11,8 +11,8 @@ import pytest
 from sklearn.metrics import roc_auc_score
 
 from fedauc.api import Cluster, JobError, load_model, predict_table
-from fedauc.data.holdout import read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.holdout.reading import read_holdout
 from testing.live_directory import copy_live_directory
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until

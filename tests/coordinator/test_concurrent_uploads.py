@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from fedauc.client.upload_window import MAX_PENDING_CHUNKS, UploadWindow
+from fedauc.client.jobs.upload_window import MAX_PENDING_CHUNKS, UploadWindow
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Identity
 from fedauc.protocol import operator_messages as api

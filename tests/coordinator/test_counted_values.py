@@ -7,9 +7,9 @@ import pytest
 from sklearn.metrics import roc_auc_score
 
 from fedauc.api import JobSpec, Predictor, predict_table
-from fedauc.client import counted_values
-from fedauc.client.submission import read_job_holdout
-from fedauc.data.spec import MAX_BUCKET_COUNT
+from fedauc.client.jobs import counted_values
+from fedauc.client.jobs.submission import read_job_holdout
+from fedauc.data.features.spec import MAX_BUCKET_COUNT
 from testing.boosted_jobs import SMALL_NETWORK
 from tests.client.support import run_onnx_outputs
 from tests.coordinator import live_cluster

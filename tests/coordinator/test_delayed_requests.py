@@ -8,9 +8,9 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from fedauc.client.async_cluster import AsyncCluster
-from fedauc.client.connection import ClusterConnection, RequestError
-from fedauc.coordinator.operator_api import OperatorApi
+from fedauc.client.operator.async_cluster import AsyncCluster
+from fedauc.client.operator.connection import ClusterConnection, RequestError
+from fedauc.coordinator.api.operator_api import OperatorApi
 from fedauc.pki.identity import Enrollment, Identity
 from fedauc.protocol import operator_messages as api
 from testing.credentials import create_offline_config

@@ -9,7 +9,7 @@ import pytest
 
 from fedauc.api import FedaucError
 from fedauc.deployment.archive_store import ArchiveStore
-from fedauc.replication.archive import find_last_index
+from fedauc.replication.contract.archive import find_last_index
 from testing.erased_rows import list_files_with_rows, list_row_samples
 from tests.coordinator.runbook import SMALL_JOB, open_runbook
 from tests.support import wait_until

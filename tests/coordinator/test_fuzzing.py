@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedauc.protocol.member_messages import decode_member_message, encode_message
-from fedauc.rounds.member_link import ProtocolError
+from fedauc.rounds.worker.member_link import ProtocolError
 from tests.rounds.harness import System
 
 mutations = st.lists(

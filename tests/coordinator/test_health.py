@@ -5,15 +5,15 @@ from unittest.mock import Mock
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.coordinator.expected_quorum import LEADER_DELAY_INTERVALS, ExpectedQuorum
-from fedauc.coordinator.health import (
+from fedauc.coordinator.monitoring.expected_quorum import LEADER_DELAY_INTERVALS, ExpectedQuorum
+from fedauc.coordinator.monitoring.health import (
     STALLED_INTERVALS,
     UNREACHABLE_INTERVALS,
     Health,
     MemberBits,
     pack_bits,
 )
-from fedauc.coordinator.worker import Worker
+from fedauc.coordinator.workers.worker import Worker
 from tests.rounds.harness import System
 
 ROSTER = {name: index for index, name in enumerate("abcdefghij")}

@@ -9,8 +9,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedauc.coordinator.health import Health, MemberBits
-from fedauc.coordinator.peers import Topic
+from fedauc.coordinator.monitoring.health import Health, MemberBits
+from fedauc.coordinator.peers.connections import Topic
 from fedauc.coordinator.replica import Replica
 from fedauc.timeouts import TIMEOUTS
 from tests.replication.support import ScriptedCluster

@@ -4,10 +4,10 @@ import numpy as np
 import pyarrow.parquet as pq
 
 from fedauc.api import JobSpec
-from fedauc.data.holdout import read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.holdout.reading import read_holdout
 from fedauc.data.synthetic.writing import SyntheticSettings
-from fedauc.training.holdout import compute_report_mask
+from fedauc.training.holdout.parts import compute_report_mask
 from tests.coordinator.live_cluster import run_cluster
 
 SETTINGS = SyntheticSettings(

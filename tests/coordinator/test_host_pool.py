@@ -4,8 +4,8 @@ from unittest.mock import Mock
 import pytest
 
 from fedauc import __version__
-from fedauc.coordinator import host_pool
-from fedauc.coordinator.host_messages import HostHello
+from fedauc.coordinator.workers import host_pool
+from fedauc.coordinator.workers.host_messages import HostHello
 from fedauc.pki.allowlist import Allowlist
 from fedauc.pki.identity import Identity
 from fedauc.protocol.member_messages import encode_message

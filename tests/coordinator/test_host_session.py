@@ -3,8 +3,8 @@ from contextlib import ExitStack
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
-from fedauc.client.connection import CONTROL_LIMITS
-from fedauc.coordinator import worker_host
+from fedauc.client.operator.connection import CONTROL_LIMITS
+from fedauc.coordinator.workers import worker_host
 from fedauc.deployment.config import load_worker_host_config
 from fedauc.deployment.provisioning import Applicant, enroll_applicants
 from fedauc.timeouts import TIMEOUTS

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from fedauc.client.upload_window import MAX_PENDING_CHUNKS
+from fedauc.client.jobs.upload_window import MAX_PENDING_CHUNKS
 from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import KeyChange
 from fedauc.pki.identity import Identity

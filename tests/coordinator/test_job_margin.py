@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from fedauc.algorithms.factory import select_default_settings
 from fedauc.algorithms.model import ModelSettings
-from fedauc.coordinator.job_reports import JobReports
-from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.coordinator.api.job_reports import JobReports
+from fedauc.data.features.spec import CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.protocol.job import JobSpec
 from fedauc.screening.settings import ScreeningSettings
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from tests.rounds.harness import System
 from tests.training.support import Job, create_consortium
 

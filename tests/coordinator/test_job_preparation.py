@@ -4,10 +4,10 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from fedauc.coordinator.operator_api import OperatorApi, StaleRequestError
+from fedauc.coordinator.api.operator_api import OperatorApi, StaleRequestError
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import PrepareJob, SubmitJob
-from fedauc.rounds.submission import SubmissionError
+from fedauc.rounds.leader.submission import SubmissionError
 from tests.rounds.harness import FEATURE_SPEC, System
 
 

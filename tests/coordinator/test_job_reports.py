@@ -3,10 +3,10 @@
 import asyncio
 import threading
 
-from fedauc.coordinator.job_reports import JobReports
-from fedauc.coordinator.operator_api import OperatorApi
-from fedauc.rounds.member_outcomes import MemberOutcomes
-from fedauc.rounds.records import CertificatesRevoked
+from fedauc.coordinator.api.job_reports import JobReports
+from fedauc.coordinator.api.operator_api import OperatorApi
+from fedauc.rounds.policy.member_outcomes import MemberOutcomes
+from fedauc.rounds.state.records import CertificatesRevoked
 from tests.rounds.harness import System
 from tests.rounds.test_job_outcomes import finish_job, get_outcomes
 

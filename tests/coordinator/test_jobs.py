@@ -17,9 +17,9 @@ import uvloop
 
 from fedauc import __version__
 from fedauc.api import Cluster, FedaucError, JobError, JobSpec, load_model
-from fedauc.client.connection import ClusterConnection
-from fedauc.client.job_upload import JobUpload
-from fedauc.client.submission import read_job_table
+from fedauc.client.jobs.submission import read_job_table
+from fedauc.client.jobs.upload import JobUpload
+from fedauc.client.operator.connection import ClusterConnection
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.provisioning import enroll_members
 from fedauc.pki.identity import Enrollment
@@ -98,7 +98,7 @@ def test_submission_uses_a_version_that_is_promoted_meanwhile(cluster, monkeypat
         cluster.client.promote_version(3)
         return read_job_table(*arguments)
 
-    monkeypatch.setattr("fedauc.client.job_upload.read_job_table", read_after_rollback)
+    monkeypatch.setattr("fedauc.client.jobs.upload.read_job_table", read_after_rollback)
     with ThreadPoolExecutor() as executor:
         result = executor.submit(run_job, cluster, warm_start_version="latest")
     assert result.exception() is None

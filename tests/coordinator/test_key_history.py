@@ -5,12 +5,12 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from fedauc.coordinator.control_port import ControlPortFilter
-from fedauc.coordinator.operator_api import OperatorApi
+from fedauc.coordinator.api.operator_api import OperatorApi
+from fedauc.coordinator.peers.control_port import ControlPortFilter
 from fedauc.deployment.key_selection import KeySelector
 from fedauc.pki.allowlist import Allowlist, KeyEntry
-from fedauc.rounds.admission import Admission
-from fedauc.rounds.records import KeyChanged
+from fedauc.rounds.policy.admission import Admission
+from fedauc.rounds.state.records import KeyChanged
 from tests.coordinator.key_history import check_history
 
 MAX_MUTATION_SEED = 100

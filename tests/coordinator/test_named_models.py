@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedauc.api import FedaucError, JobSpec, load_model
-from fedauc.data.loading import list_member_files
+from fedauc.data.partitions.loading import list_member_files
 from fedauc.data.synthetic.writing import write_consortium
 from tests.coordinator.live_cluster import SMALL_CONSORTIUM, run_cluster
 from tests.support import wait_until

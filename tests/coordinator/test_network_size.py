@@ -1,7 +1,7 @@
 """The default network's size comes from the log, whoever submits the job."""
 
 from fedauc.api import Cluster, JobSpec
-from fedauc.data.loading import list_member_files
+from fedauc.data.partitions.loading import list_member_files
 from fedauc.deployment.provisioning import enroll_members
 from tests.coordinator.live_cluster import run_cluster
 

@@ -10,8 +10,8 @@ import psutil
 import pytest
 
 from fedauc.api import FedaucError
-from fedauc.coordinator import disk_guard
-from fedauc.coordinator.disk_guard import BALLAST_BYTES, BALLAST_NAME, DiskLevel
+from fedauc.coordinator.monitoring import disk_guard
+from fedauc.coordinator.monitoring.disk_guard import BALLAST_BYTES, BALLAST_NAME, DiskLevel
 from fedauc.deployment.config import load_replica_config, save_config
 from tests.coordinator import runbook as runbook_module
 from tests.coordinator.runbook import ENDLESS_ROUND_COUNT, SMALL_JOB, open_runbook

@@ -6,7 +6,7 @@ import pytest
 
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
-from fedauc.rounds.records import JobAborted, VersionPromoted
+from fedauc.rounds.state.records import JobAborted, VersionPromoted
 from fedauc.transport.endpoints import CredentialsRejectedError
 from tests.coordinator.test_delayed_requests import RecordingClient
 

@@ -1,11 +1,11 @@
 import asyncio
 from contextlib import ExitStack
 
-from fedauc.client.connection import CONTROL_LIMITS
-from fedauc.coordinator.peers import Peers, Topic
+from fedauc.client.operator.connection import CONTROL_LIMITS
+from fedauc.coordinator.peers.connections import Peers, Topic
 from fedauc.deployment.config import ReplicaAddress, load_replica_config
 from fedauc.deployment.provisioning import create_deployment
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from fedauc.transport.endpoints import serve
 from tests.support import wait_until_async
 from tests.transport.support import HOST, close_after_test, run_in_loop

@@ -10,9 +10,9 @@ import msgspec
 import pytest
 
 from fedauc.api import Cluster, FedaucError, JobSpec
-from fedauc.client.connection import ClusterConnection, RequestError
-from fedauc.client.generation_connection import GenerationConnection
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.client.operator.connection import ClusterConnection, RequestError
+from fedauc.client.operator.generation_connection import GenerationConnection
+from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from fedauc.deployment.config import load_operator_config
 from fedauc.evaluation.layout import EvaluationSettings
 from fedauc.pki.certificates import Credentials

@@ -5,9 +5,9 @@ import math
 import os
 from types import SimpleNamespace
 
-from fedauc.coordinator import worker_pool
 from fedauc.coordinator.dashboard.collector import Collector
 from fedauc.coordinator.replica import Replica
+from fedauc.coordinator.workers import worker_pool
 from fedauc.deployment.config import ReplicaAddress, load_replica_config
 from fedauc.deployment.provisioning import create_deployment
 from fedauc.transport.link import create_link_memory

@@ -10,8 +10,8 @@ import pytest
 from msgspec.structs import astuple
 
 from fedauc.api import FedaucError, JobSpec, compare_models, evaluate_model
-from fedauc.client.async_cluster import AsyncCluster
-from fedauc.rounds.records import VersionCommitted, decode_record
+from fedauc.client.operator.async_cluster import AsyncCluster
+from fedauc.rounds.state.records import VersionCommitted, decode_record
 from testing.card_tables import ID_COLUMN
 from testing.split_tables import FIRST_DAY, renumber_rows, scale_columns, set_column, write_table
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster

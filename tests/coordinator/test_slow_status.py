@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedauc.client import connection as connection_module
-from fedauc.client.async_cluster import AsyncCluster
+from fedauc.client.operator import connection as connection_module
+from fedauc.client.operator.async_cluster import AsyncCluster
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import create_deployment
 

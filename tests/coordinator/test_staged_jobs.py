@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fedauc.api import Cluster, FedaucError, JobSpec
 from fedauc.cli.enroll import enroll_identity
-from fedauc.client import job_upload
+from fedauc.client.jobs import upload as job_upload
 from fedauc.deployment.provisioning import enroll_members
 from fedauc.member.data_loader import DataLoader
 from tests.coordinator.live_cluster import SMALL_CONSORTIUM, TIMEOUT_SECONDS, run_cluster

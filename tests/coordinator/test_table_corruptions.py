@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedauc.api import FedaucError, JobSpec
-from fedauc.data.loading import list_member_files
+from fedauc.data.partitions.loading import list_member_files
 from fedauc.data.synthetic.writing import SyntheticSettings
 from testing.table_corruptions import CORRUPTIONS, corrupt_table, measure_quality
 from tests.coordinator.live_cluster import run_cluster

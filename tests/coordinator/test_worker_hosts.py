@@ -12,7 +12,7 @@ from fedauc.deployment.config import (
     load_worker_host_config,
     save_config,
 )
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from testing.credentials import enroll_copy
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until

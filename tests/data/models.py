@@ -6,7 +6,7 @@ import pyarrow as pa
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.model import ModelSettings
 from fedauc.client.model_file import TrainedModel
-from fedauc.data.spec import NumericFeature
+from fedauc.data.features.spec import NumericFeature
 from tests.onnx_session import open_session
 
 

@@ -6,17 +6,17 @@ import pyarrow as pa
 import pytest
 
 from fedauc.client.model_file import save_model
-from fedauc.client.onnx_export import export_onnx
+from fedauc.client.onnx.export import export_onnx
 from fedauc.client.prediction import predict_table
-from fedauc.data import categories
-from fedauc.data.holdout import read_holdout
-from fedauc.data.spec import (
+from fedauc.data.features.spec import (
     MAX_BUCKET_COUNT,
     CategoricalFeature,
     FeatureSettings,
     FeatureSpec,
     list_source_inputs,
 )
+from fedauc.data.fitting import categories
+from fedauc.data.holdout.reading import read_holdout
 from testing.category_tables import create_shop_table, list_shops, start_warm
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import create_table, fit_holdout, get_feature, replace_column, write_parquet

@@ -6,8 +6,8 @@ from contextlib import nullcontext
 import pytest
 
 from fedauc.data.errors import DataError
-from fedauc.data.loading import read_holdout
-from fedauc.data.spec import FeatureSettings, LabelValues
+from fedauc.data.features.spec import FeatureSettings, LabelValues
+from fedauc.data.partitions.loading import read_holdout
 
 LABELS = LabelValues(positive=("fraud",), negative=("legit",))
 # Each column's first cell, and the cells below it.

@@ -7,16 +7,16 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fedauc.data.batches.selection import Selection
 from fedauc.data.errors import DataError
-from fedauc.data.selection import Selection
-from fedauc.data.tables import Dataset
+from fedauc.data.tables.reading import Dataset
 
 READ_DAMAGED_FOOTERS = """
 import sys
 from contextlib import suppress
 from pathlib import Path
 from fedauc.data.storage.local import LocalFile
-from fedauc.data.tables import DataError, Selection, open_table
+from fedauc.data.tables.reading import DataError, Selection, open_table
 
 path = Path(sys.argv[1])
 content = path.read_bytes()

@@ -4,8 +4,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fedauc.data.batch import Batch
-from fedauc.data.days import MISSING_DAY, read_days
+from fedauc.data.batches.batch import Batch
+from fedauc.data.encoding.days import MISSING_DAY, read_days
 
 SECONDS = np.random.default_rng(0).integers(1_600_000_000, 1_900_000_000, 300)
 FORMATS = ["%Y-%m-%d", "%Y-%m-%dT%H:%M:%SZ", "%Y/%m/%d %H:%M", "%d.%m.%Y %H:%M", "%Y%m%d"]

@@ -8,14 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.api import extend_consent
-from fedauc.data import distinct_ids
-from fedauc.data.distinct_ids import SketchBuilder, count_distinct_ids
-from fedauc.data.hash_filter import create_hash_filter
-from fedauc.data.loading import count_member_rows, load_member_rows
-from fedauc.data.row_ids import hash_ids
-from fedauc.data.selection import Selection
-from fedauc.data.spec import FeatureSpec, NumericFeature
-from fedauc.data.tables import MemoryTable
+from fedauc.data.batches.selection import Selection
+from fedauc.data.encoding import distinct_ids
+from fedauc.data.encoding.distinct_ids import SketchBuilder, count_distinct_ids
+from fedauc.data.encoding.row_ids import hash_ids
+from fedauc.data.features.hash_filter import create_hash_filter
+from fedauc.data.features.spec import FeatureSpec, NumericFeature
+from fedauc.data.partitions.loading import count_member_rows, load_member_rows
+from fedauc.data.tables.reading import MemoryTable
 from fedauc.member import partition_cache
 from fedauc.member.consent import ConsentError
 from testing.window_bank import WindowBank

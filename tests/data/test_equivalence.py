@@ -16,16 +16,16 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from fedauc.client.onnx_export import export_onnx
+from fedauc.client.onnx.export import export_onnx
 from fedauc.client.prediction import Predictor, predict_table
-from fedauc.data.loading import read_holdout
-from fedauc.data.spec import (
+from fedauc.data.features.spec import (
     CategoricalFeature,
     FeatureSettings,
     FeatureSpec,
     normalize_column_name,
 )
-from fedauc.data.spellings import compute_canonical_key
+from fedauc.data.features.spellings import compute_canonical_key
+from fedauc.data.partitions.loading import read_holdout
 from tests.data.models import create_trained_model, run_onnx
 from tests.data.support import create_table, fit_holdout, load_unfiltered_rows
 from tests.onnx_session import open_session

@@ -4,10 +4,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fedauc.client.onnx_export import export_onnx
+from fedauc.client.onnx.export import export_onnx
 from fedauc.client.prediction import predict_table
-from fedauc.data.holdout import read_holdout
-from fedauc.data.spec import FeatureSettings, list_source_inputs, list_source_lookups
+from fedauc.data.features.spec import FeatureSettings, list_source_inputs, list_source_lookups
+from fedauc.data.holdout.reading import read_holdout
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import fit_holdout, write_parquet
 

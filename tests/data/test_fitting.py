@@ -9,11 +9,16 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from fedauc.data import fitting
-from fedauc.data.batch import Batch
-from fedauc.data.encoding import Encoder
+from fedauc.data.batches.batch import Batch
+from fedauc.data.encoding.inputs import Encoder
 from fedauc.data.errors import DataError
-from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec, NumericFeature
+from fedauc.data.features.spec import (
+    CategoricalFeature,
+    FeatureSettings,
+    FeatureSpec,
+    NumericFeature,
+)
+from fedauc.data.fitting import spec_fitting as fitting
 from tests.data.support import create_table, fit_holdout
 
 ROW_COUNT = 2000

@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.data.errors import DataError
-from fedauc.training import holdout as parts
-from fedauc.training.holdout_chunks import Part, decode_part, get_chunk_part
+from fedauc.training.holdout import parts
+from fedauc.training.holdout.chunks import Part, decode_part, get_chunk_part
 from testing.card_tables import ID_COLUMN, create_card_day
 from testing.split_tables import (
     FIRST_DAY,
@@ -413,8 +413,8 @@ def test_burst_of_equal_fraud_rows_moves_no_other_row(tmp_path, equal_fraud_coun
 def test_streamed_chunks_equal_those_of_the_whole_matrix(
     tmp_path, monkeypatch, fraction, is_separate
 ):
-    monkeypatch.setattr("fedauc.training.holdout_chunks.CHUNK_ROW_COUNT", 20)
-    monkeypatch.setattr("fedauc.data.holdout._TASK_ROW_COUNT", 100)
+    monkeypatch.setattr("fedauc.training.holdout.chunks.CHUNK_ROW_COUNT", 20)
+    monkeypatch.setattr("fedauc.data.holdout.reading._TASK_ROW_COUNT", 100)
     path = write_table(tmp_path / "reference.parquet", create_table(1)) if is_separate else None
     holdout = read_table(tmp_path, TABLE, reference=path, reference_fraction=fraction)
     rows, separate = (

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedauc.data.errors import DataError
-from fedauc.data.spec import MAX_INPUT_WIDTH, NumericFeature
+from fedauc.data.features.spec import MAX_INPUT_WIDTH, NumericFeature
 from tests.data.support import fit_holdout, get_feature
 
 ROW_COUNT = 3000

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.api import export_onnx, predict_table
-from fedauc.data.spec import CategoricalFeature, FeatureSpec
+from fedauc.data.features.spec import CategoricalFeature, FeatureSpec
 from testing.category_tables import compute_digests, create_shop_table, list_shops, start_warm
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import fit_holdout, get_feature

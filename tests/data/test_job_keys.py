@@ -7,10 +7,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fedauc.data import spec as spec_module
 from fedauc.data.errors import DataError
-from fedauc.data.loading import load_member_rows, read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features import spec as spec_module
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import load_member_rows, read_holdout
 from tests.data.support import create_table, load_unfiltered_rows, replace_column, write_parquet
 
 TABLE = create_table()

@@ -2,10 +2,10 @@
 
 import pytest
 
-from fedauc.client.evaluation import evaluate_model
+from fedauc.client.scoring.evaluation import evaluate_model
 from fedauc.data.errors import DataError
-from fedauc.data.loading import count_member_rows, read_holdout
-from fedauc.data.spec import FeatureSettings, LabelValues
+from fedauc.data.features.spec import FeatureSettings, LabelValues
+from fedauc.data.partitions.loading import count_member_rows, read_holdout
 from testing.window_bank import WindowBank
 from tests.client.support import create_basis_model
 from tests.data.support import create_table, fit_holdout, replace_column, write_parquet

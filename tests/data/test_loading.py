@@ -6,10 +6,10 @@ import pyarrow as pa
 import pyarrow.csv
 import pytest
 
-from fedauc.data import tables
 from fedauc.data.csv import parsing as csv_parsing
 from fedauc.data.errors import DataError
-from fedauc.data.loading import (
+from fedauc.data.features.spec import FeatureSettings, FeatureSpec, NumericFeature
+from fedauc.data.partitions.loading import (
     check_member_rows,
     count_member_rows,
     find_holdout,
@@ -17,7 +17,7 @@ from fedauc.data.loading import (
     load_member_rows,
     read_holdout,
 )
-from fedauc.data.spec import FeatureSettings, FeatureSpec, NumericFeature
+from fedauc.data.tables import reading as tables
 from tests.data.support import create_table, fit_holdout, write_parquet
 
 # Encodes the row index i as i / 16, so a sampled row can be identified.
@@ -158,5 +158,7 @@ def test_data_directory_layout(tmp_path):
 
 
 def test_spec_and_rows_do_not_import_pyarrow():
-    code = "import sys, fedauc.data.rows, fedauc.data.errors; print('pyarrow' in sys.modules)"
+    code = (
+        "import sys, fedauc.data.encoding.rows, fedauc.data.errors; print('pyarrow' in sys.modules)"
+    )
     assert subprocess.check_output([sys.executable, "-c", code], text=True) == "False\n"

@@ -10,11 +10,11 @@ from fedauc.algorithms.factory import transfer_weights
 from fedauc.algorithms.model import split_matrices
 from fedauc.algorithms.row_metric import RowMetric, fit_metric_factors
 from fedauc.client.model_file import load_model, save_model
-from fedauc.client.onnx_export import export_onnx
+from fedauc.client.onnx.export import export_onnx
 from fedauc.client.prediction import predict_table
-from fedauc.data.loading import read_holdout
-from fedauc.data.spec import MAX_LOOKUP_VALUES, FeatureSettings
-from fedauc.training.settings import TrainingSettings
+from fedauc.data.features.spec import MAX_LOOKUP_VALUES, FeatureSettings
+from fedauc.data.partitions.loading import read_holdout
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import load_consortium, run_rounds
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.models import create_trained_model

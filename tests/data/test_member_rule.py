@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.data.errors import DataError
-from fedauc.data.loading import load_member_rows
-from fedauc.data.partitions import SamplePlan, create_request, read_partition
+from fedauc.data.partitions.loading import load_member_rows
+from fedauc.data.partitions.samples import SamplePlan, create_request, read_partition
 from fedauc.data.storage.local import LocalFile
 from fedauc.member.consent import Consent, ConsentError
 from testing.card_tables import ID_COLUMN

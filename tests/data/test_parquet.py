@@ -11,8 +11,8 @@ import pytest
 
 from fedauc.client.prediction import Predictor, predict_table
 from fedauc.data.errors import DataError
-from fedauc.data.loading import read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import read_holdout
 from tests.data.models import create_trained_model
 from tests.data.support import create_table, fit_holdout, replace_column, write_parquet
 

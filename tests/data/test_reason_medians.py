@@ -5,8 +5,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fedauc.data.loading import read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import read_holdout
 
 
 def test_typical_values_are_within_one_percentile_of_the_median(tmp_path):

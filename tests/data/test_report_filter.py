@@ -2,11 +2,11 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fedauc.data.hash_filter import create_hash_filter
-from fedauc.data.holdout_split import extend_report_filter
-from fedauc.data.loading import load_member_rows
-from fedauc.data.report_filter import remove_report_rows
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.features.hash_filter import create_hash_filter
+from fedauc.data.holdout.parts import extend_report_filter
+from fedauc.data.partitions.loading import load_member_rows
+from fedauc.data.splitting.report_filter import remove_report_rows
 from fedauc.protocol.compressed_spec import compress_spec, decompress_spec
 from testing.card_tables import ID_COLUMN
 from testing.split_tables import create_window, mark_parts, read_table, scale_columns, write_table

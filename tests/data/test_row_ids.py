@@ -7,12 +7,12 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from fedauc.data.batches.selection import Selection
+from fedauc.data.encoding.row_ids import MISSING_ID_HASH, hash_ids
 from fedauc.data.errors import DataError
-from fedauc.data.holdout import read_holdout
-from fedauc.data.row_ids import MISSING_ID_HASH, hash_ids
-from fedauc.data.selection import Selection
-from fedauc.data.spec import FeatureSettings
-from fedauc.data.tables import Dataset
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.holdout.reading import read_holdout
+from fedauc.data.tables.reading import Dataset
 from fedauc.protocol.compressed_spec import compress_spec, decompress_spec
 
 

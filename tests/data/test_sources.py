@@ -9,16 +9,16 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
-from fedauc.data import tables
 from fedauc.data.errors import DataError
-from fedauc.data.loading import (
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import (
     count_member_rows,
     find_holdout,
     list_member_files,
     read_holdout,
 )
-from fedauc.data.sources import scan_source
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.storage.sources import scan_source
+from fedauc.data.tables import reading as tables
 from tests.data.support import create_table, fit_holdout, load_unfiltered_rows, write_parquet
 
 TABLE = create_table()

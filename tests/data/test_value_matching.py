@@ -3,8 +3,8 @@ import string
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.data.spellings import PLAIN_TEXT, compute_key, expand_java_code
-from fedauc.data.value_matching import MIN_VECTOR_LENGTH, KeyRules, ValueMatcher
+from fedauc.data.features.spellings import PLAIN_TEXT, compute_key, expand_java_code
+from fedauc.data.features.value_matching import MIN_VECTOR_LENGTH, KeyRules, ValueMatcher
 
 PLAIN_TEXTS = st.from_regex(PLAIN_TEXT, fullmatch=True)
 TEXTS = st.one_of(

@@ -3,8 +3,8 @@
 import pytest
 
 from fedauc.data.errors import DataError
-from fedauc.data.loading import read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import read_holdout
 from tests.data.support import create_table, fit_holdout, get_feature, replace_column
 
 

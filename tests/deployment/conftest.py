@@ -1,6 +1,6 @@
 import pytest
 
-from fedauc.client import key_changes
+from fedauc.client.operator import key_changes
 
 
 @pytest.fixture(autouse=True)

@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 
 from fedauc.deployment.archive_store import ArchiveStore, ArchiveStoreError, normalize_archive_url
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from testing.s3_server import ENVIRONMENT
 
 

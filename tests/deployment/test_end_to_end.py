@@ -11,7 +11,7 @@ import onnxruntime
 import pyarrow.parquet as pq
 import pytest
 
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from tests.support import wait_until
 
 COMMAND = [sys.executable, "-m", "fedauc"]

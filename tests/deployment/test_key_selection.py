@@ -5,7 +5,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from fedauc.client.key_changes import create_roster_request
+from fedauc.client.operator.key_changes import create_roster_request
 from fedauc.deployment.applicants import Applicant, ProvisioningError
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import create_deployment, enroll_applicants

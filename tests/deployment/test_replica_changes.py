@@ -13,7 +13,7 @@ from fedauc.deployment.config import (
 from fedauc.deployment.provisioning import create_deployment, enroll_applicants
 from fedauc.deployment.roster import load_roster
 from fedauc.pki.generation_pin import format_key_digest
-from fedauc.replication.generation import Voter
+from fedauc.replication.contract.generation import Voter
 
 ADDRESSES = [ReplicaAddress(f"127.0.0.{index + 1}", 1, 2, 3) for index in range(5)]
 

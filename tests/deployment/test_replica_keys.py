@@ -10,7 +10,7 @@ from fedauc.deployment.config import load_operator_config, load_worker_host_conf
 from fedauc.deployment.provisioning import create_request, enroll_applicants
 from fedauc.pki.authority import CertificateError
 from fedauc.pki.certificates import Credentials
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from testing.credentials import shift_wall_clock
 from tests.coordinator.runbook import open_runbook
 from tests.support import wait_until

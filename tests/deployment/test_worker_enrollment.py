@@ -11,7 +11,7 @@ from fedauc.deployment.config import load_worker_host_config, save_config
 from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
 from fedauc.pki.certificates import Credentials
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from fedauc.transport.endpoints import Limits, TransportError, connect, serve
 from tests.support import wait_until
 from tests.upgrade import support

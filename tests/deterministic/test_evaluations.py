@@ -18,7 +18,7 @@ def test_checker_detects_a_result_with_other_rows(monkeypatch):
     def add_one_row(layout, histograms):
         return figures.compute_figures(layout, histograms + (histograms.cumsum(axis=1) == 0))
 
-    monkeypatch.setattr("fedauc.rounds.evaluation_leader.compute_figures", add_one_row)
+    monkeypatch.setattr("fedauc.rounds.leader.evaluation_leader.compute_figures", add_one_row)
     with pytest.raises(ViolationError, match=r"evaluation: job .* other row counts"):
         for seed in range(6):
             run_schedule(seed, "evaluations")

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedauc.rounds.records import RoundRepeated
+from fedauc.rounds.state.records import RoundRepeated
 from testing.deterministic.mutations import MUTATIONS
 from testing.deterministic.schedule import run_schedule
 from testing.deterministic.scheduler import ViolationError
@@ -51,8 +51,8 @@ def test_seed_reproduces_the_schedule(workload_name):
 @pytest.mark.parametrize("first_seed", range(0, 16, 4))
 def test_boosting_stages_survive_faults(first_seed, monkeypatch):
     """The limits are lowered so that these small models, too, are evaluated in several steps."""
-    monkeypatch.setattr("fedauc.rounds.training_driver.MAX_STEP_INCREMENT_BYTES", 500)
-    monkeypatch.setattr("fedauc.training.boosting.scoring.PART_RULE_COUNT", 3)
+    monkeypatch.setattr("fedauc.rounds.leader.training_driver.MAX_STEP_INCREMENT_BYTES", 500)
+    monkeypatch.setattr("fedauc.training.contract.incremental_scores.PART_RULE_COUNT", 3)
     seeds = range(first_seed, first_seed + 4)
     counts = sum((run_schedule(seed, "boosting").counts for seed in seeds), Counter())
     assert counts["version with rules"] and counts["boosting round of a new leader or helper"]
@@ -60,13 +60,15 @@ def test_boosting_stages_survive_faults(first_seed, monkeypatch):
 
 @pytest.fixture
 def frequent_closed_sums(monkeypatch):
-    monkeypatch.setattr("fedauc.training.expected_rows.MIN_ESTIMATED_ROW_SHARE", 30)
-    monkeypatch.setattr("fedauc.training.expected_rows.MIN_ROW_SHARE", 0.99)
+    monkeypatch.setattr("fedauc.training.leader.expected_rows.MIN_ESTIMATED_ROW_SHARE", 30)
+    monkeypatch.setattr("fedauc.training.leader.expected_rows.MIN_ROW_SHARE", 0.99)
 
 
 @pytest.mark.usefixtures("frequent_closed_sums")
 def test_repeated_rounds_have_no_violation(monkeypatch):
-    monkeypatch.setattr("fedauc.rounds.leader.RoundRepeated", spy := Mock(wraps=RoundRepeated))
+    monkeypatch.setattr(
+        "fedauc.rounds.leader.job_leader.RoundRepeated", spy := Mock(wraps=RoundRepeated)
+    )
     for seed in range(16):
         run_schedule(seed, "training")
     assert spy.called
@@ -92,7 +94,7 @@ def test_false_attempt_is_detected(monkeypatch, field_name, change_value, expect
             return RoundRepeated(change_field(attempt))
         return RoundRepeated(replace(attempt, snapshot=change_field(attempt.snapshot)))
 
-    monkeypatch.setattr("fedauc.rounds.leader.RoundRepeated", create_false_record)
+    monkeypatch.setattr("fedauc.rounds.leader.job_leader.RoundRepeated", create_false_record)
     with pytest.raises(ViolationError, match=expected_message):
         for seed in range(16):
             run_schedule(seed, "training")

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from testing.coarse_patterns import create_consortium
 from testing.in_process import run_rounds
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import run_rounds
 from tests.training.test_weak_signals import create_linear_consortium
 

@@ -9,7 +9,7 @@ import math
 
 import pytest
 
-from fedauc.simulation.bottleneck import Stream
+from fedauc.simulation.network.bottleneck import Stream
 from testing.deterministic.overload import _EqualConsortium, _LimitedCluster
 from testing.deterministic.round_traffic import BYTES_PER_MEGABIT
 from testing.deterministic.scheduler import Scheduler

@@ -1,6 +1,6 @@
 import pytest
 
-from fedauc.replication import records
+from fedauc.replication.contract import records
 from tests.replication import test_mixed_histories as cases
 from tests.replication.test_adjacent_format_2_headers import (
     check_adjacent_header_repair,

@@ -6,9 +6,9 @@ from functools import partial
 import pytest
 
 from fedauc.masking.plan import MIN_GROUP_ROWS_WITHOUT_SCREENER
-from fedauc.training.local import MemberTrainer
-from fedauc.training.payload import LocalUpdate
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.payload import LocalUpdate
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.member.local import MemberTrainer
 from testing.in_process import run_rounds
 from tests.training.support import create_consortium
 from tests.training.test_local import MODEL

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from fedauc.coordinator.worker import MEMBER_LIMITS
+from fedauc.coordinator.workers.worker import MEMBER_LIMITS
 from fedauc.transport import endpoints
 from fedauc.transport.link import Link, LinkState
 from fedauc.transport.link_rate import MEMBER_BURST_BYTES

@@ -5,7 +5,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fedauc.client import counted_values
+from fedauc.client.jobs import counted_values
 from testing.boosted_jobs import create_settings
 from testing.in_process import load_consortium, run_rounds
 

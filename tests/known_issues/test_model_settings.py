@@ -5,7 +5,7 @@ import pytest
 
 from fedauc.algorithms.factory import add_square_terms, create_spec_model
 from fedauc.algorithms.model import ModelSettings
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.data.features.spec import FeatureSpec, NumericFeature
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they exceed MAX_PARAMETER_COUNT")

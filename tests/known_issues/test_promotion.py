@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from fedauc.rounds.member_evidence import estimate_member_auc
-from fedauc.rounds.promotion import MAX_AUC_LOSS
-from fedauc.training.settings import TrainingSettings
+from fedauc.rounds.policy.promotion import MAX_AUC_LOSS
+from fedauc.rounds.state.member_evidence import estimate_member_auc
+from fedauc.training.contract.settings import TrainingSettings
 from tests.rounds.test_member_auc import encode_entries
 from tests.training.support import Job, create_consortium
 

@@ -5,8 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.api import predict_table
-from fedauc.data.holdout import read_holdout
-from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec
+from fedauc.data.features.spec import CategoricalFeature, FeatureSettings, FeatureSpec
+from fedauc.data.holdout.reading import read_holdout
 from testing.category_tables import compute_digests, create_shop_table, list_shops, start_warm
 from testing.split_tables import write_table
 from tests.client.support import create_basis_model

@@ -2,8 +2,8 @@
 
 import pytest
 
-from fedauc.data.loading import read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import read_holdout
 from tests.client.test_cell_readings import assert_equal_scores, fit_model
 
 

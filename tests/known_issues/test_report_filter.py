@@ -5,8 +5,8 @@ import pytest
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from fedauc.data.hash_filter import create_hash_filter
-from fedauc.data.loading import load_member_rows
+from fedauc.data.features.hash_filter import create_hash_filter
+from fedauc.data.partitions.loading import load_member_rows
 from testing.card_tables import ID_COLUMN
 from testing.split_tables import create_table, read_table, write_table
 

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from threadpoolctl import threadpool_limits
 
-from fedauc.data.rows import MemberRows
-from fedauc.training.holdout import LabelledRows
-from fedauc.training.settings import TrainingSettings
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.holdout.parts import LabelledRows
 from testing.in_process import Consortium, run_rounds
 from tests.screening.support import SETTINGS
 

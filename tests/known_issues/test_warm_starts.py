@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedauc.training.validation import Validator, ValidatorState
+from fedauc.training.leader.validation import Validator, ValidatorState
 from tests.training.rare_pattern import compute_pattern_recall, create_consortia
 from tests.training.test_learner import train_weights
 from tests.training.test_selection import ROW_COUNT, ScoreLookup

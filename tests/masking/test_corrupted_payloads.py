@@ -6,8 +6,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedauc.masking.streams import KeyPair
-from fedauc.training.masked_payload import Masker, admit_helper_payload, admit_leader_payload
-from fedauc.training.payload import MalformedUpdateError
+from fedauc.training.contract.masked_payload import (
+    Masker,
+    admit_helper_payload,
+    admit_leader_payload,
+)
+from fedauc.training.contract.payload import MalformedUpdateError
 from tests.training.test_payload import UPDATE
 
 

@@ -5,7 +5,7 @@ import pytest
 
 from fedauc.masking.helper import RefusedOpeningError
 from fedauc.masking.plan import create_plan
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from tests.training.support import Job, create_consortium
 
 ROW_COUNTS = [(10, 500), (10, 500), (600, 500)]
@@ -26,7 +26,7 @@ def test_class_with_too_few_rows_in_a_round_is_not_screened():
 
 def test_screener_refuses_a_small_group(monkeypatch):
     monkeypatch.setattr(
-        "fedauc.training.sum_planner.create_plan",
+        "fedauc.training.leader.sum_planner.create_plan",
         lambda *arguments, **_: create_plan(*arguments[:-1]),
     )
     with pytest.raises(RefusedOpeningError, match="fewer than 32 rows"):

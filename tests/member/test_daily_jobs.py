@@ -9,8 +9,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedauc.api import JobError, JobSpec, load_model
-from fedauc.data.loading import count_member_rows, list_member_files
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import count_member_rows, list_member_files
 from tests.coordinator.live_cluster import run_cluster
 from tests.member.test_model_file_faults import get_member_model
 from tests.support import wait_until

@@ -12,8 +12,8 @@ import pytest
 
 from fedauc.api import extend_consent
 from fedauc.data.errors import DataError
-from fedauc.data.loading import count_member_rows
-from fedauc.data.split import SplitRule
+from fedauc.data.features.split import SplitRule
+from fedauc.data.partitions.loading import count_member_rows
 from fedauc.errors import FedaucError
 from fedauc.member.data_history import HISTORY_FILE
 from testing.window_bank import DAY_COUNT, ROW_COUNT, WindowBank, convert_to_cents, replace_column

@@ -12,8 +12,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedauc.api import extend_consent
-from fedauc.data.loading import check_member_rows, read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import check_member_rows, read_holdout
 from fedauc.deployment.config import MemberConfig, ReplicaAddress, load_member_config, save_config
 from fedauc.member.consent import CONSENT_FILE, ConsentError
 from fedauc.member.data_history import HISTORY_FILE

@@ -16,8 +16,8 @@ from fedauc.protocol.member_messages import (
     decode_member_message,
     encode_message,
 )
-from fedauc.training.interface import MemberPlan
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.interface import MemberPlan
+from fedauc.training.contract.settings import TrainingSettings
 from tests.support import wait_until_async
 from tests.transport.support import run_in_loop
 

@@ -11,7 +11,7 @@ import pytest
 from fedauc.api import FedaucError, load_model
 from fedauc.deployment.config import load_member_config, save_config
 from fedauc.protocol.stored_model import create_member_spec
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from tests.coordinator.live_cluster import run_cluster, run_members
 from tests.support import wait_until
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from fedauc.deployment.applicants import Applicant
 from fedauc.deployment.config import ReplicaAddress, load_member_config, save_config
 from fedauc.deployment.provisioning import create_deployment, enroll_applicants
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until
 

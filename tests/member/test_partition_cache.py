@@ -7,8 +7,8 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
-from fedauc.data import partitions
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.data.features.spec import FeatureSpec, NumericFeature
+from fedauc.data.partitions import samples as partitions
 from fedauc.data.storage import base
 from fedauc.data.storage.local import LocalFile
 from fedauc.member import partition_cache

@@ -16,9 +16,9 @@ from fedauc.member.session import SessionError
 from fedauc.pki.authority_signatures import sign_generation
 from fedauc.protocol.member_messages import Leadership, Reply, RoundModel
 from fedauc.protocol.promoted_model import NO_PROMOTION
-from fedauc.replication.generation import Voter
-from fedauc.replication.planning import plan_generation
-from fedauc.rounds.records import GENESIS_DIGEST
+from fedauc.replication.contract.generation import Voter
+from fedauc.replication.generations.planning import plan_generation
+from fedauc.rounds.state.records import GENESIS_DIGEST
 from tests.member.test_promoted_model import create_message, deliver_messages
 from tests.member.test_session import ASSIGNMENT, create_model
 from tests.rounds.harness import System

@@ -19,8 +19,8 @@ from fedauc.protocol.member_messages import (
     compute_payload_digest,
     encode_message,
 )
-from fedauc.training.interface import MemberPlan
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.interface import MemberPlan
+from fedauc.training.contract.settings import TrainingSettings
 from testing.deterministic.tracing_engine import create_update
 
 PLAN = MemberPlan(TrainingSettings(), 1, 0, 1, (1, 1))

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from fedauc.api import load_model
-from fedauc.data.loading import count_member_rows
+from fedauc.data.partitions.loading import count_member_rows
 from fedauc.data.storage.local import LocalFile
 from fedauc.deployment.config import load_member_config
 from fedauc.member.consent import Consent, ConsentError, save_consent

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 import zstandard
 
-from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.data.features.spec import CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.protocol.compressed_spec import decompress_spec
 from fedauc.protocol.features import list_required_features
 from fedauc.protocol.member_messages import (
@@ -19,8 +19,8 @@ from fedauc.protocol.member_messages import (
     decode_replica_message,
     encode_message,
 )
-from fedauc.training.interface import MemberPlan
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.interface import MemberPlan
+from fedauc.training.contract.settings import TrainingSettings
 from fedauc.wire import UnsupportedFeatureError
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until

@@ -3,8 +3,8 @@
 from contextlib import contextmanager, suppress
 from copy import deepcopy
 
-from fedauc.replication import records
-from fedauc.replication.interface import EntryUnavailableError
+from fedauc.replication.contract import records
+from fedauc.replication.contract.interface import EntryUnavailableError
 from testing.deterministic.cluster import Cluster, list_machines
 from testing.deterministic.operator import Operator
 from testing.deterministic.scheduler import Scheduler

@@ -2,10 +2,11 @@
 
 import pytest
 
-from fedauc.replication import chain, records
-from fedauc.replication.election import Election
-from fedauc.replication.messages import RepairResponse
-from fedauc.replication.records import RECORD_PREFIX_BYTES, Header, Record
+from fedauc.replication.consensus.election import Election
+from fedauc.replication.consensus.messages import RepairResponse
+from fedauc.replication.contract import records
+from fedauc.replication.contract.records import RECORD_PREFIX_BYTES, Header, Record
+from fedauc.replication.storage import chain
 from tests.replication.support import DROP, ScriptedCluster
 from tests.replication.test_relinked_gaps import check_header_repair, stop_and_erase_headers
 

@@ -4,9 +4,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from fedauc.replication.archive import ArchiveError, find_last_index, read_archive_end
-from fedauc.replication.archive_watch import SEARCH_INTERVAL_SECONDS
-from fedauc.replication.generation import GenerationError
+from fedauc.replication.consensus.archive_watch import SEARCH_INTERVAL_SECONDS
+from fedauc.replication.contract.archive import ArchiveError, find_last_index, read_archive_end
+from fedauc.replication.contract.generation import GenerationError
 from testing.deterministic.archive import SimulatedArchive
 from testing.deterministic.operator import Operator
 from testing.deterministic.scheduler import Scheduler, ViolationError
@@ -78,7 +78,9 @@ def request_read(process, confirmations):
 def test_idle_old_quorum_confirms_no_read_after_a_restore_from_the_archive(
     monkeypatch, replica_count, idle_seconds
 ):
-    monkeypatch.setattr("fedauc.replication.archive_watch.SEARCH_INTERVAL_SECONDS", float("inf"))
+    monkeypatch.setattr(
+        "fedauc.replication.consensus.archive_watch.SEARCH_INTERVAL_SECONDS", float("inf")
+    )
     cluster = ScriptedCluster(replica_count, archive_url=URL)
     cluster.commit_entry(b"promotion")
     old_leader, stale_reads = cluster.find_leader(), []

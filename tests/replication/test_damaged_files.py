@@ -8,11 +8,11 @@ from contextlib import suppress
 
 import pytest
 
-from fedauc.replication.filesystem import LocalFileSystem, StorageError
-from fedauc.replication.interface import EntryUnavailableError
-from fedauc.replication.offline import open_log_read_only
-from fedauc.replication.records import INDEX_SLOT_BYTES, RECORD_PREFIX_BYTES
-from fedauc.replication.seal import seal_log
+from fedauc.replication.contract.filesystem import LocalFileSystem, StorageError
+from fedauc.replication.contract.interface import EntryUnavailableError
+from fedauc.replication.contract.records import INDEX_SLOT_BYTES, RECORD_PREFIX_BYTES
+from fedauc.replication.storage.offline import open_log_read_only
+from fedauc.replication.storage.seal import seal_log
 from tests.replication.test_service import run_cluster
 from tests.support import wait_until_async
 

@@ -5,12 +5,12 @@ from random import Random
 
 import pytest
 
-from fedauc.replication import archive, records
-from fedauc.replication.erasure import advance_erasure
-from fedauc.replication.filesystem import StorageError, lock_directory
-from fedauc.replication.offline import ReadOnlyLog, open_log_read_only
-from fedauc.replication.retired_logs import erase_retired_logs
-from fedauc.replication.store import LogStore, StoreLimits
+from fedauc.replication.consensus.erasure import advance_erasure
+from fedauc.replication.contract import archive, records
+from fedauc.replication.contract.filesystem import StorageError, lock_directory
+from fedauc.replication.generations.retired_logs import erase_retired_logs
+from fedauc.replication.storage.offline import ReadOnlyLog, open_log_read_only
+from fedauc.replication.storage.store import LogStore, StoreLimits
 from testing.deterministic.erasure import is_table
 from testing.deterministic.schedule import run_schedule
 from tests.replication.support import ScriptedCluster

@@ -10,9 +10,9 @@ from random import Random
 
 import pytest
 
-from fedauc.replication import records
-from fedauc.replication.offline import ReadOnlyLog
-from fedauc.replication.store import LogStore, StoreLimits
+from fedauc.replication.contract import records
+from fedauc.replication.storage.offline import ReadOnlyLog
+from fedauc.replication.storage.store import LogStore, StoreLimits
 from testing.deterministic.cluster import Cluster
 from testing.deterministic.disk import SimulatedDisk
 from testing.deterministic.log_checker import CommittedEntry

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from fedauc.replication import records
+from fedauc.replication.contract import records
 from testing.deterministic.disk import SimulatedDisk
 from tests.replication import test_mixed_histories, test_relinked_gaps
 from tests.replication.support import ScriptedCluster, read_available_entries

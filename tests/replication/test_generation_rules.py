@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedauc.replication.messages import AppendResponse, Vote
+from fedauc.replication.consensus.messages import AppendResponse, Vote
 from testing.deterministic.generation_mutations import GENERATION_MUTATIONS
 from testing.deterministic.scheduler import ViolationError
 from tests.replication.support import DROP, ScriptedCluster

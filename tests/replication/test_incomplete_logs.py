@@ -6,12 +6,12 @@ from contextlib import suppress
 
 import pytest
 
-from fedauc.coordinator.verification import verify_log
-from fedauc.replication import records
-from fedauc.replication.filesystem import LocalFileSystem, StorageError, lock_directory
-from fedauc.replication.seal import seal_log, write_seal
-from fedauc.replication.store import LogStore
-from fedauc.replication.voter_file import load_voter_state
+from fedauc.coordinator.storage.verification import verify_log
+from fedauc.replication.contract import records
+from fedauc.replication.contract.filesystem import LocalFileSystem, StorageError, lock_directory
+from fedauc.replication.storage.seal import seal_log, write_seal
+from fedauc.replication.storage.store import LogStore
+from fedauc.replication.storage.voter_file import load_voter_state
 from testing.deterministic.disk import SimulatedDisk
 from tests.replication.test_store import (
     LIMITS,

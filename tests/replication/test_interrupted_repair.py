@@ -1,8 +1,8 @@
 import pytest
 
-from fedauc.replication import records
-from fedauc.replication.filesystem import LocalFileSystem, MissingFileError
-from fedauc.replication.messages import RepairRequest
+from fedauc.replication.consensus.messages import RepairRequest
+from fedauc.replication.contract import records
+from fedauc.replication.contract.filesystem import LocalFileSystem, MissingFileError
 from tests.replication.support import DROP
 from tests.replication.test_repair import create_cluster_with_history
 

@@ -1,5 +1,5 @@
-from fedauc.replication.leader import MAX_BATCH_BYTES, MAX_IN_FLIGHT_BYTES
-from fedauc.replication.messages import AppendRequest
+from fedauc.replication.consensus.leader import MAX_BATCH_BYTES, MAX_IN_FLIGHT_BYTES
+from fedauc.replication.consensus.messages import AppendRequest
 from tests.replication.support import DROP, ScriptedCluster
 
 

@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from fedauc.replication import records
+from fedauc.replication.contract import records
 from tests.replication.test_store import append_entries, create_store, flush_store, open_store
 
 

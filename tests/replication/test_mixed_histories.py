@@ -2,8 +2,8 @@
 
 import pytest
 
-from fedauc.replication import records
-from fedauc.replication.offline import ReadOnlyLog
+from fedauc.replication.contract import records
+from fedauc.replication.storage.offline import ReadOnlyLog
 from tests.replication.support import ScriptedCluster, read_available_entries
 from tests.replication.test_store import append_entries, create_store, flush_store, open_store
 

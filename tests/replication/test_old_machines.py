@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from fedauc.replication import records
-from fedauc.replication.generation import GenerationError
-from fedauc.replication.offline import ReadOnlyLog
-from fedauc.replication.quorum import count_majority
+from fedauc.replication.consensus.quorum import count_majority
+from fedauc.replication.contract import records
+from fedauc.replication.contract.generation import GenerationError
+from fedauc.replication.storage.offline import ReadOnlyLog
 from testing.deterministic.cluster import Backup, Cluster, list_machines
 from testing.deterministic.operator import Operator
 from testing.deterministic.schedule import run_schedule

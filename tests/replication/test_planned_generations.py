@@ -4,11 +4,11 @@ import itertools
 
 import pytest
 
-from fedauc.replication import records
-from fedauc.replication.generation import GenerationError, Voter, encode_generation
-from fedauc.replication.interface import LogUsageError
-from fedauc.replication.planning import plan_generation
-from fedauc.replication.quorum import Trust, count_majority, is_quorum
+from fedauc.replication.consensus.quorum import Trust, count_majority, is_quorum
+from fedauc.replication.contract import records
+from fedauc.replication.contract.generation import GenerationError, Voter, encode_generation
+from fedauc.replication.contract.interface import LogUsageError
+from fedauc.replication.generations.planning import plan_generation
 from testing.deterministic.cluster import list_machines
 from tests.replication.support import ScriptedCluster
 

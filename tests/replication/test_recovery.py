@@ -1,9 +1,9 @@
 import pytest
 
-from fedauc.replication import records
-from fedauc.replication.messages import VoteRequest, VoteResponse
-from fedauc.replication.node import ConsensusNode
-from fedauc.replication.quorum import Trust
+from fedauc.replication.consensus.messages import VoteRequest, VoteResponse
+from fedauc.replication.consensus.node import ConsensusNode
+from fedauc.replication.consensus.quorum import Trust
+from fedauc.replication.contract import records
 from testing.deterministic.mutations import MUTATIONS
 from testing.deterministic.scheduler import ViolationError
 from tests.replication.support import DROP, ScriptedCluster

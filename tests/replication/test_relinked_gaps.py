@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedauc.replication import records
+from fedauc.replication.contract import records
 from tests.replication.support import ScriptedCluster, read_available_entries
 
 

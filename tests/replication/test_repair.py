@@ -1,9 +1,9 @@
 import pytest
 
-from fedauc.replication import records
-from fedauc.replication.generation import GenerationError
-from fedauc.replication.interface import EntryUnavailableError
-from fedauc.replication.messages import RepairResponse
+from fedauc.replication.consensus.messages import RepairResponse
+from fedauc.replication.contract import records
+from fedauc.replication.contract.generation import GenerationError
+from fedauc.replication.contract.interface import EntryUnavailableError
 from tests.replication.support import DROP, ScriptedCluster, read_available_entries
 
 

@@ -4,10 +4,10 @@ import itertools
 
 import pytest
 
-from fedauc.replication import records
-from fedauc.replication.filesystem import StorageError
-from fedauc.replication.generation import GenerationError
-from fedauc.replication.messages import Vote
+from fedauc.replication.consensus.messages import Vote
+from fedauc.replication.contract import records
+from fedauc.replication.contract.filesystem import StorageError
+from fedauc.replication.contract.generation import GenerationError
 from tests.replication.support import DROP, ScriptedCluster
 
 

@@ -6,11 +6,11 @@ from contextlib import asynccontextmanager
 
 import pytest
 
-from fedauc.replication.filesystem import StorageError
-from fedauc.replication.interface import LogUsageError
-from fedauc.replication.node import MAX_ENTRY_BYTES
-from fedauc.replication.offline import open_log_read_only
+from fedauc.replication.consensus.node import MAX_ENTRY_BYTES
+from fedauc.replication.contract.filesystem import StorageError
+from fedauc.replication.contract.interface import LogUsageError
 from fedauc.replication.service import LogService, bootstrap_log
+from fedauc.replication.storage.offline import open_log_read_only
 from tests.support import wait_until_async
 
 

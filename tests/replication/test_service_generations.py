@@ -6,12 +6,12 @@ from contextlib import asynccontextmanager
 import pytest
 from msgspec.structs import replace
 
-from fedauc.replication.generation import GenerationError, Voter, create_initial_generation
-from fedauc.replication.interface import GenerationHooks
-from fedauc.replication.offline import open_log_read_only
-from fedauc.replication.planning import plan_forced_generation, plan_generation
-from fedauc.replication.seal import seal_log
+from fedauc.replication.contract.generation import GenerationError, Voter, create_initial_generation
+from fedauc.replication.contract.interface import GenerationHooks
+from fedauc.replication.generations.planning import plan_forced_generation, plan_generation
 from fedauc.replication.service import LogService, bootstrap_log
+from fedauc.replication.storage.offline import open_log_read_only
+from fedauc.replication.storage.seal import seal_log
 from tests.support import wait_until_async
 
 

@@ -5,11 +5,11 @@ from random import Random
 import msgspec
 import pytest
 
-from fedauc.replication import records
-from fedauc.replication.filesystem import MissingFileError, StorageError
-from fedauc.replication.interface import EntryUnavailableError
-from fedauc.replication.offline import ReadOnlyLog
-from fedauc.replication.store import LogStore, StoreLimits
+from fedauc.replication.contract import records
+from fedauc.replication.contract.filesystem import MissingFileError, StorageError
+from fedauc.replication.contract.interface import EntryUnavailableError
+from fedauc.replication.storage.offline import ReadOnlyLog
+from fedauc.replication.storage.store import LogStore, StoreLimits
 from testing.deterministic.disk import SimulatedDisk
 
 LIMITS = StoreLimits(segment_entry_count=3, cache_bytes=0, cached_segment_count=1)

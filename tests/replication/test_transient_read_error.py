@@ -6,10 +6,11 @@ from contextlib import suppress
 
 import pytest
 
-from fedauc.replication import records, scrub
-from fedauc.replication.filesystem import BLOCK_BYTES, LocalFileSystem, lock_directory
-from fedauc.replication.offline import open_log_read_only
-from fedauc.replication.store import LogStore, StoreLimits
+from fedauc.replication.contract import records
+from fedauc.replication.contract.filesystem import BLOCK_BYTES, LocalFileSystem, lock_directory
+from fedauc.replication.storage import scrub
+from fedauc.replication.storage.offline import open_log_read_only
+from fedauc.replication.storage.store import LogStore, StoreLimits
 from tests.replication.test_service import run_cluster
 from tests.replication.test_store import append_entries, flush_store, read_entries
 from tests.replication.test_unreadable_block import inject_bad_blocks

@@ -6,10 +6,10 @@ from random import Random
 
 import pytest
 
-from fedauc.replication import records
-from fedauc.replication.filesystem import LocalFileSystem, lock_directory
-from fedauc.replication.offline import open_log_read_only
-from fedauc.replication.store import LogStore, StoreLimits
+from fedauc.replication.contract import records
+from fedauc.replication.contract.filesystem import LocalFileSystem, lock_directory
+from fedauc.replication.storage.offline import open_log_read_only
+from fedauc.replication.storage.store import LogStore, StoreLimits
 from tests.replication.test_damaged_files import commit_versions, wait_for_intact_logs
 from tests.replication.test_service import run_cluster
 from tests.replication.test_store import flush_store

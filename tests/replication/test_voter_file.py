@@ -3,8 +3,8 @@ from random import Random
 
 import pytest
 
-from fedauc.replication.filesystem import StorageError
-from fedauc.replication.voter_file import FILE_NAME
+from fedauc.replication.contract.filesystem import StorageError
+from fedauc.replication.storage.voter_file import FILE_NAME
 from testing.deterministic.cluster import Backup
 from testing.deterministic.old_formats import downgrade_directory
 from tests.replication.support import ScriptedCluster

@@ -10,19 +10,20 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.data.rows import MemberRows
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from fedauc.member.session import MemberSession
 from fedauc.pki.identity import Enrollment, Identity
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.member_messages import HelperKey, HelperUpload, Reply, Update
 from fedauc.protocol.operator_messages import SubmitJob
-from fedauc.replication.interface import LogStatus
-from fedauc.rounds.coordinator import Coordinator
-from fedauc.rounds.environment import Environment
-from fedauc.rounds.ingest import Ingest
-from fedauc.rounds.member_link import MemberLink
-from fedauc.rounds.records import (
+from fedauc.replication.contract.interface import LogStatus
+from fedauc.rounds.leader.submission import create_queue_record
+from fedauc.rounds.messages.environment import Environment
+from fedauc.rounds.messages.worker_messages import SetRoster
+from fedauc.rounds.replica.coordinator import Coordinator
+from fedauc.rounds.roles.replica_roles import ReplicaRoles
+from fedauc.rounds.state.records import (
     ChunkStored,
     MembersEnrolled,
     RoundRepeated,
@@ -30,15 +31,14 @@ from fedauc.rounds.records import (
     compute_digest,
     decode_record,
 )
-from fedauc.rounds.roles import ReplicaRoles
-from fedauc.rounds.submission import create_queue_record
-from fedauc.rounds.worker_messages import SetRoster
+from fedauc.rounds.worker.ingest import Ingest
+from fedauc.rounds.worker.member_link import MemberLink
+from fedauc.training.contract.increments import join_broadcast
+from fedauc.training.contract.masked_payload import Masker
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.holdout import select_probe_rows
-from fedauc.training.holdout_chunks import encode_holdout_chunks
-from fedauc.training.increments import join_broadcast
-from fedauc.training.local import create_local_trainer
-from fedauc.training.masked_payload import Masker
+from fedauc.training.holdout.chunks import encode_holdout_chunks
+from fedauc.training.holdout.parts import select_probe_rows
+from fedauc.training.member.local import create_local_trainer
 from testing.job_records import create_start_record
 
 FEATURE_SPEC = FeatureSpec(tuple(NumericFeature(name, (-9.0, 9.0), (-9.0, 9.0)) for name in "ab"))

@@ -3,8 +3,8 @@ import copy
 import msgspec
 import pytest
 
-from fedauc.rounds.records import RecordError, compute_digest, decode_record, encode_record
-from fedauc.rounds.state import ClusterState, NotFoundError
+from fedauc.rounds.state.records import RecordError, compute_digest, decode_record, encode_record
+from fedauc.rounds.state.replicated_state import ClusterState, NotFoundError
 from tests.rounds.harness import System
 
 

@@ -1,7 +1,7 @@
 """The report on members whose only update is in a closed attempt."""
 
-from fedauc.rounds.member_outcomes import MemberOutcomes
-from fedauc.rounds.records import JobAborted, RoundRepeated
+from fedauc.rounds.policy.member_outcomes import MemberOutcomes
+from fedauc.rounds.state.records import JobAborted, RoundRepeated
 from tests.rounds.harness import System
 from tests.rounds.test_job_outcomes import set_ceilings
 

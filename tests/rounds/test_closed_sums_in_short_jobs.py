@@ -1,7 +1,7 @@
 import pytest
 
 from fedauc.masking.plan import SumPlan
-from fedauc.training.schedule import MAX_REPEATED_ROUND_COUNT
+from fedauc.training.leader.schedule import MAX_REPEATED_ROUND_COUNT
 from tests.rounds.harness import System
 from tests.rounds.test_masking import run_for
 

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from fedauc.pki.identity import Identity
 from fedauc.protocol.member_messages import HelperUpload, Reply, Subscribe, Update
-from fedauc.rounds.member_link import MemberLink
-from fedauc.training.masked_payload import Masker
+from fedauc.rounds.worker.member_link import MemberLink
+from fedauc.training.contract.masked_payload import Masker
 from tests.rounds.harness import System, create_roster
 
 

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from fedauc.rounds import promotion
-from fedauc.rounds.archive import Archive
-from fedauc.rounds.coordinator import Coordinator
-from fedauc.rounds.ingest import Ingest
-from fedauc.training import evaluator
-from fedauc.training.holdout_chunks import Part, encode_holdout_chunks
+from fedauc.rounds.policy import promotion
+from fedauc.rounds.replica.coordinator import Coordinator
+from fedauc.rounds.state.archive import Archive
+from fedauc.rounds.worker.ingest import Ingest
+from fedauc.training.holdout import evaluator
+from fedauc.training.holdout.chunks import Part, encode_holdout_chunks
 from tests.rounds import harness
 from tests.rounds.test_promotion import ROW_COUNTS, run_job
 

@@ -2,8 +2,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.protocol.member_messages import Update
-from fedauc.rounds.member_link import MESSAGES_PER_MODEL, ProtocolError
-from fedauc.rounds.records import CertificatesRevoked
+from fedauc.rounds.state.records import CertificatesRevoked
+from fedauc.rounds.worker.member_link import MESSAGES_PER_MODEL, ProtocolError
 from tests.rounds.harness import System
 
 ALL_MEMBERS = list(range(6))

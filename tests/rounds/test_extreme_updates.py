@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.scores import MAX_SCORE_CODE
-from fedauc.training.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, LocalUpdate
+from fedauc.training.contract.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, LocalUpdate
 from tests.rounds.harness import System
 
 ROUND_COUNT = 25

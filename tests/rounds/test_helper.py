@@ -1,6 +1,6 @@
 import pytest
 
-from fedauc.rounds.role_messages import StartRound
+from fedauc.rounds.messages.role_messages import StartRound
 from tests.rounds.harness import Peer, System
 
 

@@ -1,5 +1,5 @@
-from fedauc.rounds.role_messages import Ping
-from fedauc.rounds.roles import ReplicaRoles
+from fedauc.rounds.messages.role_messages import Ping
+from fedauc.rounds.roles.replica_roles import ReplicaRoles
 from tests.rounds.harness import System
 
 

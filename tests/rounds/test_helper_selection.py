@@ -1,7 +1,7 @@
 from types import SimpleNamespace
 
-from fedauc.rounds.epochs import Epochs
-from fedauc.rounds.role_messages import Pong
+from fedauc.rounds.leader.epochs import Epochs
+from fedauc.rounds.messages.role_messages import Pong
 
 
 def create_epochs(replica_count, get_time=lambda: 0, is_peer_responsive=lambda peer_id: True):

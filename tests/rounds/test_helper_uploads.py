@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from fedauc.masking.plan import MIN_GROUP_ROWS, SumPlan
 from fedauc.masking.streams import HISTOGRAM_BYTES, KEY_BYTES, MaskStream
 from fedauc.pki.identity import Identity
-from fedauc.rounds.member_link import MESSAGES_PER_MODEL, MemberLink
-from fedauc.rounds.role_messages import ScreenGroups
-from fedauc.training.masked_payload import Masker
-from fedauc.training.payload import HEADER
+from fedauc.rounds.messages.role_messages import ScreenGroups
+from fedauc.rounds.worker.member_link import MESSAGES_PER_MODEL, MemberLink
+from fedauc.training.contract.masked_payload import Masker
+from fedauc.training.contract.payload import HEADER
 from tests.rounds.harness import System, create_roster
 from tests.rounds.test_masking import ROW_COUNTS, UNSCREENED, restart_member, run_checked_round
 

@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 
 from fedauc.protocol.member_messages import WorkerHost
-from fedauc.rounds.host_selection import select_worker_host
+from fedauc.rounds.worker.host_selection import select_worker_host
 
 NAMES = [f"member_{index}" for index in range(4000)]
 HOSTS = [WorkerHost(f"0.{index}", 1, "h", 1, count) for index, count in enumerate([2, 2, 4, 8])]

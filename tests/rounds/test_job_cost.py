@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.training.broadcast import decode_broadcast
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.broadcast import decode_broadcast
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import run_rounds
 from tests.rounds.harness import ManualMember, Peer, System
 from tests.training.support import create_consortium

@@ -6,9 +6,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fedauc.coordinator.boosting_outcome import BoostingTracker
-from fedauc.coordinator.job_reports import JobReports
-from fedauc.data.rows import MemberRows
+from fedauc.coordinator.api.boosting_outcome import BoostingTracker
+from fedauc.coordinator.api.job_reports import JobReports
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.data_report import (
     MAX_FINDING_COUNT,
@@ -17,11 +17,16 @@ from fedauc.protocol.data_report import (
     DataReport,
 )
 from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES
-from fedauc.replication.node import MAX_ENTRY_BYTES
-from fedauc.rounds.member_outcomes import MemberOutcomes
-from fedauc.rounds.records import CertificatesRevoked, JobStarted, MembersEnrolled, MembersReported
-from fedauc.rounds.records_archived import Validation
-from fedauc.rounds.report_collector import MAX_DELAY_SECONDS, MAX_RECORDED_MESSAGES
+from fedauc.replication.consensus.node import MAX_ENTRY_BYTES
+from fedauc.rounds.leader.report_collector import MAX_DELAY_SECONDS, MAX_RECORDED_MESSAGES
+from fedauc.rounds.policy.member_outcomes import MemberOutcomes
+from fedauc.rounds.state.compatibility import Validation
+from fedauc.rounds.state.records import (
+    CertificatesRevoked,
+    JobStarted,
+    MembersEnrolled,
+    MembersReported,
+)
 from tests.rounds.harness import System, generate_rows
 
 UNEVEN_ROW_COUNTS = [(1500, 3000)] * 3 + [(20, 40)] * 7

@@ -2,7 +2,7 @@ import pytest
 
 from fedauc.masking.leader import MAX_FAILED_CHECKS
 from fedauc.protocol.member_messages import HelperUpload, Update, compute_payload_digest
-from fedauc.training.masked_payload import Masker
+from fedauc.training.contract.masked_payload import Masker
 from tests.rounds.harness import System, create_roster
 
 

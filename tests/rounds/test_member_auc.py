@@ -7,7 +7,7 @@ import pytest
 
 from fedauc.algorithms.pool import GROUP_DTYPE, Segment, decode_segment
 from fedauc.algorithms.scores import quantize_scores
-from fedauc.rounds.member_evidence import estimate_member_auc
+from fedauc.rounds.state.member_evidence import estimate_member_auc
 
 SCORE_COUNTS = 8000, 16_000
 # `sign` is 1 for the fraud class, and -1 for the legitimate one.

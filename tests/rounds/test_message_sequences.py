@@ -9,9 +9,9 @@ import pytest
 from fedauc.pki.identity import Identity
 from fedauc.protocol import member_messages as messages
 from fedauc.protocol.data_report import DataReport
-from fedauc.rounds.ingest import MemberLink, ProtocolError
-from fedauc.training.masked_payload import Masker
-from fedauc.training.payload import MAX_BATCH_ROWS, LocalUpdate
+from fedauc.rounds.worker.ingest import MemberLink, ProtocolError
+from fedauc.training.contract.masked_payload import Masker
+from fedauc.training.contract.payload import MAX_BATCH_ROWS, LocalUpdate
 from tests.rounds.harness import System, create_roster
 from tests.rounds.test_job_outcomes import get_outcomes
 

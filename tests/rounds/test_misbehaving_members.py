@@ -5,7 +5,7 @@ import gc
 import pytest
 
 from fedauc.protocol.member_messages import Subscribe, Update
-from fedauc.rounds.member_link import MESSAGES_PER_MODEL, MemberLink, ProtocolError
+from fedauc.rounds.worker.member_link import MESSAGES_PER_MODEL, MemberLink, ProtocolError
 from tests.rounds.harness import System
 
 OTHERS = [1, 2, 3, 4, 5]

@@ -10,12 +10,12 @@ from msgspec.structs import asdict
 
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import ModelError, ModelSettings
+from fedauc.client.jobs.submission import resolve_warm_start
 from fedauc.client.model_file import TrainedModel, load_model, save_model
-from fedauc.client.submission import resolve_warm_start
-from fedauc.coordinator.worker import Worker
+from fedauc.coordinator.workers.worker import Worker
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.protocol.job import JobSpec
-from fedauc.rounds.records import JobStarted
+from fedauc.rounds.state.records import JobStarted
 from tests.client import test_modules
 from tests.client.test_modules import MODULE, Network
 from tests.rounds import harness

@@ -14,9 +14,9 @@ from fedauc.protocol.member_messages import (
 )
 from fedauc.protocol.operator_messages import AnnounceJob
 from fedauc.protocol.promoted_model import NO_PROMOTION
-from fedauc.rounds.member_link import MemberLink
-from fedauc.rounds.model_runtime import MAX_TRIAL_ROUND_SECONDS, TRIAL_YIELD_SECONDS
-from fedauc.rounds.records import MembersEnrolled
+from fedauc.rounds.replica.model_runtime import MAX_TRIAL_ROUND_SECONDS, TRIAL_YIELD_SECONDS
+from fedauc.rounds.state.records import MembersEnrolled
+from fedauc.rounds.worker.member_link import MemberLink
 from tests.rounds.harness import FEATURE_SPEC, ManualMember, System
 
 MULE_COUNT = 3

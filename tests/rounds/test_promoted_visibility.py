@@ -5,9 +5,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from fedauc.data.spec import CategoricalFeature, FeatureSpec
-from fedauc.rounds.promotion import has_same_interface
-from fedauc.rounds.records import RECORD_FORMAT_VERSION
+from fedauc.data.features.spec import CategoricalFeature, FeatureSpec
+from fedauc.rounds.policy.promotion import has_same_interface
+from fedauc.rounds.state.records import RECORD_FORMAT_VERSION
 
 
 @pytest.mark.parametrize("values", list(product(["rare text", 101], repeat=2)))

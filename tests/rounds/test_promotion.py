@@ -8,19 +8,19 @@ from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.pool import GROUP_DTYPE, Segment, decode_segment
 from fedauc.algorithms.scores import quantize_scores
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, SubmitJob
-from fedauc.rounds.member_evidence import estimate_member_auc
-from fedauc.rounds.promotion import (
+from fedauc.rounds.policy.promotion import (
     MAX_ABSENT_TABLE_COUNT,
     is_difference_acceptable,
     review_promotion,
 )
-from fedauc.rounds.records import CertificatesRevoked, ChunkStored, compute_digest
-from fedauc.training.holdout import select_probe_rows
-from fedauc.training.holdout_chunks import encode_holdout_chunks
+from fedauc.rounds.state.member_evidence import estimate_member_auc
+from fedauc.rounds.state.records import CertificatesRevoked, ChunkStored, compute_digest
+from fedauc.training.holdout.chunks import encode_holdout_chunks
+from fedauc.training.holdout.parts import select_probe_rows
 from testing.job_records import create_start_record
 from tests.rounds.harness import FEATURE_SPEC, System, generate_rows
 from tests.rounds.test_job_outcomes import finish_job, get_outcomes, report_data, set_row_counts
@@ -82,7 +82,7 @@ def test_better_version_is_promoted_unless_the_job_is_a_trial(system):
 
 def test_tolerated_losses_on_one_table_do_not_add_up(system, monkeypatch):
     loss = Estimate(-0.0008, 0.0001, -0.001, -0.0006)
-    monkeypatch.setattr("fedauc.rounds.promotion.compare_auc", lambda *scores: loss)
+    monkeypatch.setattr("fedauc.rounds.policy.promotion.compare_auc", lambda *scores: loss)
     assert run_job(system).is_promoted
     assert run_job(system).is_promoted
     promotion = run_job(system)
@@ -103,7 +103,7 @@ def test_warm_start_on_a_harder_table_must_not_lower_the_members_auc(
         for version, auc in ((4, 0.93), (5, first_member_auc), (7, 0.90), (8, 0.90))
     }
     monkeypatch.setattr(
-        "fedauc.rounds.promotion.estimate_member_auc",
+        "fedauc.rounds.policy.promotion.estimate_member_auc",
         lambda entries, paired=None: member_aucs[entries],
     )
     record = archive.read_version(8)[0]
@@ -128,13 +128,13 @@ def test_limit_applies_to_the_members_mean_auc_of_the_last_rounds(
     system, monkeypatch, new_aucs, score_count, margin, is_promoted
 ):
     difference = Estimate(0, margin / 2, -margin, margin)
-    monkeypatch.setattr("fedauc.rounds.promotion.compare_auc", lambda *scores: difference)
+    monkeypatch.setattr("fedauc.rounds.policy.promotion.compare_auc", lambda *scores: difference)
     run_job(system, warm_start_version=4)
     records = system.list_records()
     entries = [record.snapshot.pool_entries for record in records]
     aucs = dict(zip(entries, (0.83,) * 6 + new_aucs, strict=True))
     monkeypatch.setattr(
-        "fedauc.rounds.promotion.estimate_member_auc",
+        "fedauc.rounds.policy.promotion.estimate_member_auc",
         lambda entries, paired=None: (aucs[entries], score_count),
     )
     metrics, coordinator = msgspec.structs.replace(records[-1].metrics, auc=0.7), system.coordinator
@@ -150,7 +150,7 @@ def review_with_member_aucs(system, monkeypatch, member_aucs, **metrics):
     records, coordinator = system.list_records(), system.coordinator
     aucs = dict(zip((item.snapshot.pool_entries for item in records), member_aucs, strict=True))
     monkeypatch.setattr(
-        "fedauc.rounds.promotion.estimate_member_auc",
+        "fedauc.rounds.policy.promotion.estimate_member_auc",
         lambda entries, paired=None: (aucs[entries], 2000),
     )
     metrics = msgspec.structs.replace(records[-1].metrics, **metrics)
@@ -166,7 +166,7 @@ def test_gain_on_a_table_that_leaks_its_labels_is_refused(
     system, monkeypatch, warm_start_version, member_auc, is_promoted
 ):
     run_job(system, warm_start_version=warm_start_version)
-    monkeypatch.setattr("fedauc.rounds.promotion._check_member_auc", lambda *arguments: ())
+    monkeypatch.setattr("fedauc.rounds.policy.promotion._check_member_auc", lambda *arguments: ())
     aucs = (0.93,) * 5 + (member_auc,) * 3
     auc = system.list_records()[3].metrics.auc + 0.02
     promotion = review_with_member_aucs(system, monkeypatch, aucs, auc=auc)
@@ -179,7 +179,7 @@ def test_gain_needs_the_members_that_screening_has_removed(
     system, monkeypatch, removed_count, is_promoted
 ):
     run_job(system)
-    monkeypatch.setattr("fedauc.rounds.promotion._check_member_auc", lambda *arguments: ())
+    monkeypatch.setattr("fedauc.rounds.policy.promotion._check_member_auc", lambda *arguments: ())
     records, coordinator = system.list_records(), system.coordinator
     segment = decode_segment(records[-1].snapshot.pool_entries)
     groups = segment.groups.copy()
@@ -190,7 +190,7 @@ def test_gain_needs_the_members_that_screening_has_removed(
         metrics=msgspec.structs.replace(records[-1].metrics, auc=records[3].metrics.auc + 0.02),
         snapshot=msgspec.structs.replace(records[-1].snapshot, pool_entries=entries),
     )
-    monkeypatch.setattr("fedauc.rounds.promotion._list_final_versions", lambda *_: [record])
+    monkeypatch.setattr("fedauc.rounds.policy.promotion._list_final_versions", lambda *_: [record])
     promotion = review_promotion(
         record, coordinator.get_model().state, coordinator.get_model().archive, []
     ).promotion
@@ -200,7 +200,7 @@ def test_gain_needs_the_members_that_screening_has_removed(
 
 def test_training_noise_of_the_first_rounds_does_not_prevent_a_promotion(system, monkeypatch):
     difference = Estimate(0, 0.01, -0.02, 0.02)
-    monkeypatch.setattr("fedauc.rounds.promotion.compare_auc", lambda *scores: difference)
+    monkeypatch.setattr("fedauc.rounds.policy.promotion.compare_auc", lambda *scores: difference)
     run_job(system, warm_start_version=4, rounds=3)
     member_aucs = (0.83,) * 4 + (0.81, 0.81, 0.825)
     assert review_with_member_aucs(system, monkeypatch, member_aucs, auc=0.7).is_promoted
@@ -352,7 +352,7 @@ def test_significant_loss_beyond_the_tolerance_is_refused(value, margin, expecte
 def test_sampling_error_of_one_round_does_not_prevent_a_promotion(monkeypatch):
     run_job(system := System(ROW_COUNTS))
     difference = Estimate(0, 0.001, -0.002, 0.002)
-    monkeypatch.setattr("fedauc.rounds.promotion.compare_auc", lambda *scores: difference)
+    monkeypatch.setattr("fedauc.rounds.policy.promotion.compare_auc", lambda *scores: difference)
     run_job(system, warm_start_version=4, rounds=3)
     aucs = (0.83,) * 4 + (0.822, 0.822, 0.819)
     assert review_with_member_aucs(system, monkeypatch, aucs, auc=0.7).is_promoted

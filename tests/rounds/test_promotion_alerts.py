@@ -5,14 +5,14 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, Promotion, SubmitJob
-from fedauc.rounds import promotion as promotion_module
-from fedauc.rounds.records import ChunkStored, compute_digest
-from fedauc.training.holdout import select_probe_rows
-from fedauc.training.holdout_chunks import encode_holdout_chunks
-from fedauc.training.optional_columns import list_needed_columns
+from fedauc.rounds.policy import promotion as promotion_module
+from fedauc.rounds.state.records import ChunkStored, compute_digest
+from fedauc.training.holdout.chunks import encode_holdout_chunks
+from fedauc.training.holdout.optional_columns import list_needed_columns
+from fedauc.training.holdout.parts import select_probe_rows
 from fedauc.trees.columns import NumericColumn
 from fedauc.trees.ensemble import Ensemble, encode_ensemble
 from fedauc.trees.nodes import Nodes, pack_masks

@@ -4,8 +4,8 @@ import pytest
 
 from fedauc.protocol.operator_messages import ManualPromotion
 from fedauc.protocol.promoted_model import PromotedModel, decode_stored_model
-from fedauc.replication.interface import EntryUnavailableError
-from fedauc.rounds.records import VersionPromoted
+from fedauc.replication.contract.interface import EntryUnavailableError
+from fedauc.rounds.state.records import VersionPromoted
 from tests.rounds.harness import System
 
 

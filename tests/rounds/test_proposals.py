@@ -4,7 +4,7 @@ from contextlib import nullcontext
 
 import pytest
 
-from fedauc.rounds.role_messages import OpenScores
+from fedauc.rounds.messages.role_messages import OpenScores
 from testing.deterministic.mutations import MUTATIONS
 from tests.rounds.harness import System
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.member_messages import Update
-from fedauc.rounds.quorum import Quorum
+from fedauc.rounds.policy.quorum import Quorum
 from fedauc.simulation.checker.weights import ClassWeights
 from tests.rounds.harness import System
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedauc.rounds.worker_messages import Presence
+from fedauc.rounds.messages.worker_messages import Presence
 from tests.rounds.harness import System
 
 

@@ -4,8 +4,7 @@ import pytest
 from fedauc.masking.plan import FIRST_HOLDER_INDEX, TERM_DTYPE, Route, encode_plan
 from fedauc.masking.shares import SumShare
 from fedauc.masking.summaries import HEADER_DTYPE
-from fedauc.rounds.relay import Relay
-from fedauc.rounds.worker_messages import (
+from fedauc.rounds.messages.worker_messages import (
     Arrivals,
     ConfirmRead,
     OpenRound,
@@ -15,6 +14,7 @@ from fedauc.rounds.worker_messages import (
     SumGradients,
     SumScores,
 )
+from fedauc.rounds.worker.relay import Relay
 
 ROUND_ID = 7
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedauc.rounds.records import CertificatesRevoked
+from fedauc.rounds.state.records import CertificatesRevoked
 from tests.rounds.harness import System
 from tests.rounds.test_state_across_epochs import open_repeated_round
 

@@ -6,9 +6,9 @@ import pytest
 
 from fedauc.cli.progress import describe_job
 from fedauc.protocol.member_messages import compute_payload_digest
-from fedauc.rounds.records import RoundRepeated
-from fedauc.training.schedule import Phase, Schedule, ScheduleState
-from fedauc.training.settings import TrainingSettings
+from fedauc.rounds.state.records import RoundRepeated
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.leader.schedule import Phase, Schedule, ScheduleState
 from tests.rounds.harness import ManualMember, System
 from tests.rounds.test_job_outcomes import set_ceilings
 

@@ -3,7 +3,7 @@
 import pytest
 
 from fedauc.protocol.job import JobSpec
-from fedauc.rounds.records import CertificatesRevoked
+from fedauc.rounds.state.records import CertificatesRevoked
 from tests.rounds.harness import System
 
 

@@ -3,9 +3,14 @@ import pytest
 from fedauc.pki.allowlist import KeyChange
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.member_messages import Decline
-from fedauc.rounds.admission import Admission
-from fedauc.rounds.records import CertificatesRevoked, KeyChanged, MembersEnrolled, VersionCommitted
-from fedauc.rounds.worker_messages import Presence
+from fedauc.rounds.messages.worker_messages import Presence
+from fedauc.rounds.policy.admission import Admission
+from fedauc.rounds.state.records import (
+    CertificatesRevoked,
+    KeyChanged,
+    MembersEnrolled,
+    VersionCommitted,
+)
 from tests.rounds.harness import System
 
 

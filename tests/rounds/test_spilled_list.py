@@ -10,9 +10,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.replication.filesystem import StorageError
-from fedauc.rounds.spilled_list import RECENT_ITEM_COUNT, SpilledList
-from fedauc.rounds.state import decode_state, encode_state
+from fedauc.replication.contract.filesystem import StorageError
+from fedauc.rounds.state.replicated_state import decode_state, encode_state
+from fedauc.rounds.state.spilled_list import RECENT_ITEM_COUNT, SpilledList
 from tests.rounds.harness import System
 
 

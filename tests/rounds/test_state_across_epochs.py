@@ -2,8 +2,8 @@
 
 import pytest
 
-from fedauc.rounds.member_outcomes import MemberOutcomes
-from fedauc.rounds.records import JobAborted, MembersReported, RoundRepeated
+from fedauc.rounds.policy.member_outcomes import MemberOutcomes
+from fedauc.rounds.state.records import JobAborted, MembersReported, RoundRepeated
 from tests.rounds.harness import System
 from tests.rounds.test_job_outcomes import set_ceilings
 

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from fedauc.protocol.job import JobSpec
-from fedauc.rounds.quorum import Quorum
-from fedauc.rounds.timing import RoundTimer
+from fedauc.rounds.policy.quorum import Quorum
+from fedauc.rounds.policy.timing import RoundTimer
 
 MEMBER_COUNT = 6
 OTHERS = list(range(1, MEMBER_COUNT))
@@ -134,7 +134,7 @@ def test_deferred_member_that_reconnects_gets_a_whole_waiting_round():
 
 @pytest.mark.parametrize(("is_waiting_round", "expected_time"), [(False, 1.25 * 40), (True, 80)])
 def test_only_a_prompt_round_leaves_out_a_tail(monkeypatch, is_waiting_round, expected_time):
-    monkeypatch.setattr("fedauc.rounds.timing.TAIL_SHARE", 0.2)
+    monkeypatch.setattr("fedauc.rounds.policy.timing.TAIL_SHARE", 0.2)
     assert reach_quorum(create_timer(is_waiting_round=is_waiting_round), 40) == expected_time
 
 

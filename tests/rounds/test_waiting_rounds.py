@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from fedauc.protocol.job import JobSpec
-from fedauc.rounds.quorum import Quorum
-from fedauc.rounds.timing import RoundTimer
-from fedauc.training.trainer import RoundTrainer
+from fedauc.rounds.policy.quorum import Quorum
+from fedauc.rounds.policy.timing import RoundTimer
+from fedauc.training.leader.trainer import RoundTrainer
 from tests.rounds.harness import System
 
 WAITING_INTERVAL = 10

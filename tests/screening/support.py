@@ -3,12 +3,12 @@
 from collections import Counter
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.data.loading import find_holdout, list_member_files, read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import find_holdout, list_member_files, read_holdout
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 from fedauc.simulation.attacks.coalition import Coalition, HostileSpec
-from fedauc.training.local import create_local_trainer
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.member.local import create_local_trainer
 from testing.in_process import load_consortium, run_rounds
 
 MEMBER_COUNT = 60

@@ -1,7 +1,7 @@
 import pytest
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import run_rounds
 from tests.training.support import create_consortium
 

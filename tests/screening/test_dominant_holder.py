@@ -5,10 +5,10 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from fedauc.data.rows import MemberRows
-from fedauc.training.interface import TrainingError
-from fedauc.training.local import MemberTrainer
-from fedauc.training.settings import TrainingSettings
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.training.contract.interface import TrainingError
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.member.local import MemberTrainer
 from testing.in_process import Consortium, run_rounds
 
 

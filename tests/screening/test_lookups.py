@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.lookup import LOOKUP_SCALE
-from fedauc.data.rows import MemberRows
-from fedauc.data.spec import LOOKUP_INPUT_UNIT
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
 from fedauc.screening.settings import ScreeningSettings
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from testing.hostile_members import create_hostile_factory
 from testing.in_process import Consortium, run_rounds
 from tests.screening.support import SETTINGS

@@ -5,8 +5,8 @@ from functools import partial
 import numpy as np
 import pytest
 
-from fedauc.data.rows import MemberRows
-from fedauc.training.settings import TrainingSettings
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import Consortium, run_rounds
 from tests.screening.support import SETTINGS
 from tests.training import table_jobs

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.scores import MAX_SCORE_CODE
-from fedauc.training.local import MemberRows, MemberTrainer
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.member.local import MemberRows, MemberTrainer
 from testing.in_process import run_rounds
 from tests.training.support import create_consortium
 from tests.training.test_local import MODEL

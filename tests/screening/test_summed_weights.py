@@ -11,8 +11,8 @@ from fedauc.masking.summaries import Summaries, subsample_scores
 from fedauc.screening.cohort import Cohort, compute_mass_ratios
 from fedauc.screening.leader import LeaderScreening
 from fedauc.screening.messages import UPDATE_DTYPE, Request
-from fedauc.training.payload import MAX_BATCH_ROWS
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.payload import MAX_BATCH_ROWS
+from fedauc.training.contract.settings import TrainingSettings
 from tests.training.support import Job, create_consortium
 
 ROW_COUNTS = [(5000, 30_000)] * 3 + [(300, 3000)] * 8 + [(9, 400)] * 8

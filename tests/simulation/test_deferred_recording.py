@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedauc.protocol.member_messages import Receipt, Reply, RoundModel, Subscribe, Update
 from fedauc.simulation.checker.events import Disconnected
-from fedauc.simulation.deferred_recording import DeferredRecorder
+from fedauc.simulation.members.deferred_recording import DeferredRecorder
 from fedauc.simulation.recording import Recorder
 
 

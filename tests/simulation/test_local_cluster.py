@@ -3,8 +3,8 @@ from contextlib import ExitStack
 
 import pytest
 
-from fedauc.simulation.local_cluster import reserve_port
-from fedauc.simulation.peer_network import HOST
+from fedauc.simulation.cluster.local_cluster import reserve_port
+from fedauc.simulation.network.peer_network import HOST
 from fedauc.transport.listener import bind_socket
 
 

@@ -2,7 +2,7 @@ import asyncio
 
 import uvloop
 
-from fedauc.simulation.member_link import DelayedLink
+from fedauc.simulation.members.member_link import DelayedLink
 
 
 def test_small_message_waits_for_the_transmission_of_an_earlier_large_one():

@@ -1,7 +1,7 @@
 import asyncio
 from unittest.mock import AsyncMock
 
-from fedauc.simulation.model_files import ModelFileInspector
+from fedauc.simulation.cluster.model_files import ModelFileInspector
 
 
 def test_later_members_files_count_as_progress_while_the_first_is_stale():

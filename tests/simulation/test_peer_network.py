@@ -5,8 +5,8 @@ from contextlib import closing
 
 import pytest
 
-from fedauc.simulation.network_process import NetworkProcess
-from fedauc.simulation.peer_network import HOST, PeerNetwork
+from fedauc.simulation.network.network_process import NetworkProcess
+from fedauc.simulation.network.peer_network import HOST, PeerNetwork
 from tests.transport.support import run_in_loop
 
 

@@ -8,12 +8,12 @@ import pytest
 from sklearn.metrics import roc_auc_score
 
 from fedauc.api import load_model, predict_table
-from fedauc.data.loading import read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import read_holdout
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 from fedauc.simulation.runner import run_simulation
 from fedauc.simulation.settings import SimulationSettings
-from fedauc.training.holdout import compute_report_mask
+from fedauc.training.holdout.parts import compute_report_mask
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "pytorch_model"
 HOSTILE_NAME = "member_0007"

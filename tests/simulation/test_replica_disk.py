@@ -1,4 +1,4 @@
-from fedauc.simulation.replica_disk import ReplicaDisk
+from fedauc.simulation.cluster.replica_disk import ReplicaDisk
 
 
 def read_files(directory):

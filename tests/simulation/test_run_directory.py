@@ -3,7 +3,7 @@ from contextlib import suppress
 
 import pytest
 
-from fedauc.coordinator.disk_guard import BALLAST_NAME
+from fedauc.coordinator.monitoring.disk_guard import BALLAST_NAME
 from fedauc.data.errors import DataError
 from fedauc.errors import FedaucError
 from fedauc.simulation.run_directory import RunDirectoryError, claim_run_directory

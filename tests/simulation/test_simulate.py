@@ -20,15 +20,17 @@ import tomli_w
 from sklearn.metrics import roc_auc_score
 
 from fedauc.client.model_file import load_model
-from fedauc.data.holdout import read_holdout
-from fedauc.data.loading import count_member_rows
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.holdout.reading import read_holdout
+from fedauc.data.partitions.loading import count_member_rows
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
-from fedauc.simulation import local_members, runner, watchdog
+from fedauc.simulation import runner
 from fedauc.simulation.ceilings import compute_row_ceilings
-from fedauc.simulation.faults import ROLLBACK_VERSION_COUNT
+from fedauc.simulation.cluster import local_members
+from fedauc.simulation.cluster.faults import ROLLBACK_VERSION_COUNT
+from fedauc.simulation.processes import watchdog
 from fedauc.simulation.run_directory import CLUSTER_DIRECTORY
 from fedauc.simulation.scenario import ACTIONS_BY_TARGET
 from fedauc.simulation.settings import SimulationSettings

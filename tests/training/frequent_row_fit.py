@@ -6,9 +6,9 @@ from itertools import pairwise, product
 import numpy as np
 
 from fedauc.algorithms.factory import create_model
-from fedauc.training.broadcast import decode_broadcast
-from fedauc.training.local import compute_class_gradient
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.broadcast import decode_broadcast
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.member.local import compute_class_gradient
 from testing.in_process import run_rounds
 from tests.training.support import INPUT_WIDTH, create_consortium
 from tests.training.test_local import MODEL

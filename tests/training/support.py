@@ -3,9 +3,9 @@
 import numpy as np
 from msgspec.structs import replace
 
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.local import create_local_trainer
+from fedauc.training.member.local import create_local_trainer
 from testing.aggregation import InProcessEpoch
 from testing.in_process import Consortium
 

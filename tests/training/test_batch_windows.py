@@ -1,6 +1,6 @@
 import numpy as np
 
-from fedauc.training.batches import select_batch_indexes
+from fedauc.training.member.batches import select_batch_indexes
 
 
 def test_batch_is_the_window_of_its_round():

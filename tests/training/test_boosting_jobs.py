@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.local import create_local_trainer
+from fedauc.training.member.local import create_local_trainer
 from fedauc.trees.ensemble import Ensemble, decode_ensemble
 from fedauc.trees.grower import apply_sums
 from testing.aggregation import InProcessEpoch
@@ -102,11 +102,13 @@ def test_large_member_computes_the_same_means_in_parts(consortium, results, monk
     """Each part samples its rows with small coefficients anew."""
     plan, _ = consortium.create_job(SETTINGS)
     arguments = results[-3].get_broadcast(), results[-3].version
-    monkeypatch.setattr("fedauc.training.boosting.noise.HistogramNoise.add_noise", lambda *_: None)
+    monkeypatch.setattr(
+        "fedauc.training.contract.histogram_noise.HistogramNoise.add_noise", lambda *_: None
+    )
     expected_updates = [
         item.compute_update(*arguments) for item in create_members(consortium, plan)
     ]
-    monkeypatch.setattr("fedauc.training.boosting.local.MIN_PARALLEL_ROW_COUNT", 0)
+    monkeypatch.setattr("fedauc.training.member.boosting.MIN_PARALLEL_ROW_COUNT", 0)
     for index in (0, 2, 3):
         expected = expected_updates[index]
         actual = create_members(consortium, plan)[index].compute_update(*arguments)

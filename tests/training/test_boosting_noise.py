@@ -5,10 +5,10 @@ import pytest
 
 from benchmarks.privacy.histogram_fit import FitSettings
 from benchmarks.privacy.histogram_recovery import MAX_ERROR, measure_errors
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.masking.required_noise import NOISE_MULTIPLIER
-from fedauc.training.boosting import noise
-from fedauc.training.boosting.broadcast import decode_boosting_broadcast
+from fedauc.training.contract import histogram_noise as noise
+from fedauc.training.contract.boosting_broadcast import decode_boosting_broadcast
 from fedauc.trees.request import decode_request
 from testing.boosted_jobs import create_rule_consortium, create_settings
 from testing.in_process import Consortium, run_rounds

@@ -7,8 +7,8 @@ import pytest
 from fedauc.algorithms.model import ModelSettings
 from fedauc.training.boosting import schedule
 from fedauc.training.boosting.stages import divide_rounds, find_skip_reason
-from fedauc.training.interface import TrainingError
-from fedauc.training.settings import AUTOMATIC_BOOSTING_ROUND_LIMIT, TrainingSettings
+from fedauc.training.contract.interface import TrainingError
+from fedauc.training.contract.settings import AUTOMATIC_BOOSTING_ROUND_LIMIT, TrainingSettings
 
 
 @pytest.mark.parametrize(

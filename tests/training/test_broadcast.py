@@ -9,14 +9,14 @@ import pytest
 from fedauc.algorithms.model import MAX_PARAMETER_COUNT
 from fedauc.algorithms.noise import MAX_CORRELATED_COLUMNS, Correlations, Noise
 from fedauc.algorithms.scores import GRID
-from fedauc.training.broadcast import (
+from fedauc.training.contract.broadcast import (
     Broadcast,
     decode_broadcast,
     encode_broadcast,
     is_boosting_broadcast,
 )
-from fedauc.training.interface import TrainingError
-from fedauc.training.sum_noise import ClassNoise, SumNoise
+from fedauc.training.contract.interface import TrainingError
+from fedauc.training.contract.sum_noise import ClassNoise, SumNoise
 from fedauc.wire import UnsupportedFeatureError
 
 

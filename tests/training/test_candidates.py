@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from fedauc.training import candidates
-from fedauc.training.interface import TrainingError
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.interface import TrainingError
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.holdout import candidates
 from tests.training.support import Job, create_consortium
 
 
@@ -13,7 +13,7 @@ def test_workers_give_the_scores_that_the_leader_would_compute(
     worker_count, reference_fraction, monkeypatch
 ):
     monkeypatch.setattr(candidates, "CANDIDATE_ROW_COUNT", 700)
-    monkeypatch.setattr("fedauc.training.holdout_chunks.CHUNK_ROW_COUNT", 200)
+    monkeypatch.setattr("fedauc.training.holdout.chunks.CHUNK_ROW_COUNT", 200)
     job = Job(create_consortium(), TrainingSettings(reference_fraction=reference_fraction))
     scorers = [
         job.engine.create_candidate_scorer(job.plan, job.chunks[index::worker_count])

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.comparison import compute_shares_below
-from fedauc.data.rows import MemberRows
-from fedauc.training.local import compute_class_gradient
-from fedauc.training.settings import TrainingSettings
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.member.local import compute_class_gradient
 from testing.in_process import Consortium
 from tests.training.support import Job
 from tests.training.test_sum_noise import MODELS, create_broadcast, draw_rows, find_mass_index

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from fedauc.data.rows import MemberRows
-from fedauc.training.settings import TrainingSettings
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import Consortium, run_rounds
 
 MAX_CLIPPING_LOSS = 0.025  # Of the AUC, averaged over `SEEDS`.

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from testing.coarse_patterns import create_consortium
 from testing.in_process import run_rounds
 

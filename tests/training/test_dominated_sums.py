@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import run_rounds
 from tests.training.support import Job, create_consortium
 

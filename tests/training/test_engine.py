@@ -5,15 +5,15 @@ from sklearn.metrics import roc_auc_score
 
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import ModelSettings
+from fedauc.training.contract.interface import TrainingError, TrainingPlan
+from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import (
     MAX_SAMPLE_BYTES,
     MIN_ROW_LIMIT,
     TrainingEngine,
 )
-from fedauc.training.evaluator import collect_report_scores
-from fedauc.training.holdout_chunks import encode_holdout_chunks
-from fedauc.training.interface import TrainingError, TrainingPlan
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.holdout.chunks import encode_holdout_chunks
+from fedauc.training.holdout.evaluator import collect_report_scores
 from tests.training.support import Job, create_consortium
 
 

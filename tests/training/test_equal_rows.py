@@ -13,19 +13,19 @@ from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.algorithms.model import ModelError, ModelSettings, compute_precise_scores
 from fedauc.algorithms.torch_model import TorchModel
-from fedauc.client.baseline import score_baseline
+from fedauc.client.jobs.baseline import score_baseline
 from fedauc.client.model_file import TrainedModel
-from fedauc.client.scorer import Scorer
-from fedauc.data.holdout import read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.client.scoring.scorer import Scorer
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.holdout.reading import read_holdout
 from fedauc.protocol.job import JobSpec
-from fedauc.training.evaluator import (
+from fedauc.training.holdout.evaluator import (
     HoldoutEvaluator,
     collect_report_scores,
     compute_holdout_metrics,
 )
-from fedauc.training.holdout import encode_table
-from fedauc.training.validation import Validator, ValidatorState
+from fedauc.training.holdout.parts import encode_table
+from fedauc.training.leader.validation import Validator, ValidatorState
 from tests.data.support import write_parquet
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*torch.jit.script")

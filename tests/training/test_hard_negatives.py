@@ -6,9 +6,9 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.objectives import compute_coefficients, has_tail_loss
 from fedauc.algorithms.sampling import select_window
 from fedauc.algorithms.scores import GRID, interpolate_table
-from fedauc.training.broadcast import decode_broadcast
-from fedauc.training.hard_negatives import HardNegativeSampler
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.broadcast import decode_broadcast
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.member.hard_negatives import HardNegativeSampler
 from tests.training.support import INPUT_WIDTH, Job, create_consortium
 
 ROW_COUNT, BATCH_SIZE = 4096, 256

@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from fedauc.training.holdout import LabelledRows, encode_holdout, split_holdout
-from fedauc.training.holdout_chunks import Part, decode_part
-from fedauc.training.interface import TrainingError
+from fedauc.training.contract.interface import TrainingError
+from fedauc.training.holdout.chunks import Part, decode_part
+from fedauc.training.holdout.parts import LabelledRows, encode_holdout, split_holdout
 
 HASHES = np.random.PCG64(0).random_raw(4000)
 

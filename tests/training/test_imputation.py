@@ -4,14 +4,14 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedauc.training.broadcast import decode_broadcast
-from fedauc.training.imputation import (
+from fedauc.training.contract.broadcast import decode_broadcast
+from fedauc.training.contract.imputation import (
     MIN_ROW_COUNT,
     fit_column_models,
     impute_rows,
     list_optional_inputs,
 )
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import load_consortium, run_rounds
 from testing.optional_tables import COLUMN_KINDS, write_optional_tables
 

@@ -6,9 +6,9 @@ import pytest
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import ModelSettings
 from fedauc.masking.quantization import MAX_NORM
-from fedauc.training.interface import TrainingError
-from fedauc.training.payload import LocalUpdate
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.interface import TrainingError
+from fedauc.training.contract.payload import LocalUpdate
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import run_rounds
 from tests.training.support import INPUT_WIDTH, Job, create_consortium
 

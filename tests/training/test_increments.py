@@ -6,7 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.protocol.member_messages import RoundModel
-from fedauc.training.increments import extend_increments, group_increments, select_stored_increments
+from fedauc.training.contract.increments import (
+    extend_increments,
+    group_increments,
+    select_stored_increments,
+)
 
 START_VERSION = 7  # The network's last version, which has the first increment.
 

@@ -13,9 +13,9 @@ from fedauc.algorithms.hyperparameters import (
 )
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.objectives import has_tail_loss
-from fedauc.training import term_selection
-from fedauc.training.broadcast import decode_broadcast
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.broadcast import decode_broadcast
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.leader import term_selection
 from testing.in_process import run_rounds
 from tests.training.support import INPUT_WIDTH, Job, create_consortium, draw_rows
 

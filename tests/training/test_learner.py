@@ -11,13 +11,13 @@ from fedauc.algorithms import hyperparameters
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.algorithms.model import ModelSettings
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.screening.settings import ScreeningSettings
-from fedauc.training.broadcast import decode_broadcast
-from fedauc.training.schedule import Phase
-from fedauc.training.settings import TrainingSettings
-from fedauc.training.trainer import decode_trainer_state
-from fedauc.training.validation import Validator
+from fedauc.training.contract.broadcast import decode_broadcast
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.leader.schedule import Phase
+from fedauc.training.leader.trainer import decode_trainer_state
+from fedauc.training.leader.validation import Validator
 from testing.in_process import Consortium, run_rounds
 from tests.training.support import INPUT_WIDTH, Job, create_consortium, draw_rows
 

@@ -6,8 +6,8 @@ from fedauc.algorithms.lookup import LOOKUP_SCALE
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.noise import Correlations, Noise
 from fedauc.algorithms.scores import GRID
-from fedauc.training.broadcast import Broadcast
-from fedauc.training.local import compute_class_gradient
+from fedauc.training.contract.broadcast import Broadcast
+from fedauc.training.member.local import compute_class_gradient
 
 
 def test_single_fraud_rows_lookup_gradient_is_one_unbiased_bit():

@@ -2,9 +2,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedauc.data.holdout import read_holdout
-from fedauc.data.spec import FeatureSettings
-from fedauc.training.optional_columns import clear_optional_inputs
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.holdout.reading import read_holdout
+from fedauc.training.holdout.optional_columns import clear_optional_inputs
 
 
 def test_cleared_inputs_equal_those_of_a_file_without_the_optional_columns(tmp_path):

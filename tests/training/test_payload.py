@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedauc.simulation.attacks.unmasked_payload import decode_update, encode_update
-from fedauc.training.payload import MAX_GRADIENT_VALUE, LocalUpdate, MalformedUpdateError
+from fedauc.training.contract.payload import MAX_GRADIENT_VALUE, LocalUpdate, MalformedUpdateError
 
 CODES = np.array([-5, 0, 0, 700], np.int16)
 NO_CODES = CODES[:0]

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.metrics import compute_metrics
-from fedauc.training.recall_guard import estimate_recalls, has_recall_loss
+from fedauc.training.leader.recall_guard import estimate_recalls, has_recall_loss
 
 
 def draw_scores(generator, fraud_count, legitimate_count):

@@ -4,7 +4,7 @@ from functools import partial
 
 import numpy as np
 
-from fedauc.training.broadcast import decode_broadcast
+from fedauc.training.contract.broadcast import decode_broadcast
 from tests.training.table_jobs import draw_rows, run_job
 
 

@@ -3,8 +3,8 @@
 import pytest
 
 from fedauc.algorithms.regularization import compute_noise_deviations
-from fedauc.training.broadcast import decode_broadcast
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.broadcast import decode_broadcast
+from fedauc.training.contract.settings import TrainingSettings
 from tests.training.support import Job, create_consortium
 
 

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedauc.training.validation import Validator, ValidatorState
+from fedauc.training.leader.validation import Validator, ValidatorState
 
 ROW_COUNT = 100  # Of each class.
 

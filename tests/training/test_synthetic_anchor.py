@@ -5,9 +5,9 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from fedauc.training.interface import TrainingPlan
-from fedauc.training.synthetic_anchor import has_absent_holders
-from fedauc.training.trainer import decode_trainer_state
+from fedauc.training.contract.interface import TrainingPlan
+from fedauc.training.leader.synthetic_anchor import has_absent_holders
+from fedauc.training.leader.trainer import decode_trainer_state
 from tests.training.rare_pattern import compute_pattern_recall, create_consortia
 from tests.training.support import Job
 from tests.training.test_learner import HOLDER_INDEX, SETTINGS, train_weights

@@ -3,9 +3,9 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.screening.settings import ScreeningSettings
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import run_rounds
 from tests.training.support import Job, create_consortium
 

@@ -5,9 +5,9 @@ import pytest
 from scipy.special import expit
 from sklearn.metrics import roc_auc_score
 
-from fedauc.data.rows import MemberRows
-from fedauc.training.holdout import LabelledRows
-from fedauc.training.settings import TrainingSettings
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.holdout.parts import LabelledRows
 from testing.in_process import Consortium, run_rounds
 
 INFORMATIVE_COLUMN_COUNT = 8

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from fedauc.training.broadcast import decode_broadcast, encode_broadcast
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.broadcast import decode_broadcast, encode_broadcast
+from fedauc.training.contract.settings import TrainingSettings
 from tests.training.support import Job, create_consortium
 
 

@@ -11,8 +11,8 @@ from fedauc.pki.authority import Authority, CertificateError
 from fedauc.pki.authority_signatures import sign_generation
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.generation_pin import PIN_FILE, format_key_digest, read_pin
-from fedauc.replication.generation import GenerationError, Voter, create_initial_generation
-from fedauc.replication.planning import plan_generation
+from fedauc.replication.contract.generation import GenerationError, Voter, create_initial_generation
+from fedauc.replication.generations.planning import plan_generation
 from fedauc.transport.endpoints import TransportError
 from tests.support import wait_until_async
 from tests.transport.support import run_in_loop

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.metrics import compute_metrics
-from fedauc.data.spec import LOOKUP_INPUT_UNIT
+from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
 from fedauc.trees.columns import FOLD_COUNT, list_plain_inputs
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.selection import finish_ensemble

@@ -1,6 +1,7 @@
 """What the fixture writers share. It must run with the source of every earlier release.
 
-The certificates are valid for a century, and their keys protect nothing.
+The certificates are valid for a century, and their keys protect nothing. Tests import this
+module's constants, so the modules that only earlier releases have are imported inside functions.
 """
 
 import asyncio
@@ -30,8 +31,6 @@ from fedauc.deployment.config import (
     save_config,
 )
 from fedauc.member.member import Member
-from fedauc.rounds.records import RECORD_FORMAT_VERSION
-from fedauc.simulation.local_cluster import reserve_port
 
 MEMBER_NAMES = [f"bank_{index}" for index in range(4)]
 CENTURY = timedelta(days=36_500)
@@ -57,6 +56,8 @@ def write_table(path, columns):
 
 
 def create_deployment(directory, stack):
+    from fedauc.simulation.local_cluster import reserve_port
+
     authority = sys.modules[provisioning.Authority.__module__]
     authority.AUTHORITY_LIFETIME, authority.CLOCK_SKEW_ALLOWANCE = CENTURY, CENTURY / 10
     ports = [[reserve_port(stack) for _ in range(3)] for _ in range(3)]
@@ -131,6 +132,8 @@ def write_outputs(root, cluster, last_version):
 @contextmanager
 def create_fixture(release, record_format_version):
     """Yield a directory, which then becomes the archive of `release`."""
+    from fedauc.rounds.records import RECORD_FORMAT_VERSION
+
     if record_format_version != RECORD_FORMAT_VERSION:
         sys.exit(f"PYTHONPATH must name the source directory of fedauc {release}")
     with tempfile.TemporaryDirectory() as root:

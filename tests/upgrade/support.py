@@ -14,8 +14,8 @@ import numpy as np
 import tomli_w
 
 from fedauc.api import Cluster, JobError, load_model, predict_table, save_model
-from fedauc.coordinator.verification import verify_log
-from fedauc.simulation.local_cluster import reserve_port
+from fedauc.coordinator.storage.verification import verify_log
+from fedauc.simulation.cluster.local_cluster import reserve_port
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_members
 
 JOB_IDS = 1, 2, 3  # In every fixture. The last one was running.

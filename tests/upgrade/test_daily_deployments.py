@@ -4,11 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.api import FedaucError, load_model
-from fedauc.client.submission import read_job_holdout
+from fedauc.client.jobs.submission import read_job_holdout
 from fedauc.protocol.job import load_job_spec
-from fedauc.rounds.records import FIRST_NATIVE_FORMAT_VERSION
-from fedauc.training import trainer
-from fedauc.training.holdout import compute_report_mask
+from fedauc.rounds.state.records import FIRST_NATIVE_FORMAT_VERSION
+from fedauc.training.holdout.parts import compute_report_mask
+from fedauc.training.leader import trainer
 from tests.support import wait_until
 from tests.upgrade import support
 from tests.upgrade.fixture_writing import MEMBER_NAMES

@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 import msgspec
 import pytest
 
-from fedauc.replication.offline import open_log_read_only
+from fedauc.replication.storage.offline import open_log_read_only
 from testing.erased_rows import list_files_with_rows, list_row_samples
 from tests.support import wait_until
 from tests.upgrade import support

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 import zstandard
 
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.masking.codec import UpdateCodec
 from fedauc.member.promoted_model import ModelFile, PromotionFollower
 from fedauc.protocol import member_messages as messages
@@ -18,10 +18,10 @@ from fedauc.protocol.compressed_spec import decompress_spec
 from fedauc.protocol.features import list_required_features
 from fedauc.protocol.promoted_model import PromotedModel, decode_stored_model
 from fedauc.protocol.stored_model import StoredModel
-from fedauc.training.increments import join_broadcast
-from fedauc.training.interface import MemberPlan
-from fedauc.training.local import create_local_trainer
-from fedauc.training.masked_payload import admit_leader_payload
+from fedauc.training.contract.increments import join_broadcast
+from fedauc.training.contract.interface import MemberPlan
+from fedauc.training.contract.masked_payload import admit_leader_payload
+from fedauc.training.member.local import create_local_trainer
 from fedauc.wire import IGNORABLE_FIELDS_KEY
 from tests.upgrade.write_member_messages import PATH
 

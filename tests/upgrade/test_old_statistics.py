@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.api import load_model, predict_table
-from fedauc.data.spec import NumericFeature
+from fedauc.data.features.spec import NumericFeature
 from testing.split_tables import create_table, read_table
 from tests.client.support import create_basis_model
 from tests.data.support import replace_column

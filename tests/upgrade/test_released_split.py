@@ -12,8 +12,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fedauc.client.evaluation import evaluate_model
-from fedauc.data.split import Split
+from fedauc.client.scoring.evaluation import evaluate_model
+from fedauc.data.features.split import Split
 from testing.card_tables import ID_COLUMN, create_card_day
 from testing.split_tables import mark_parts, read_table
 from tests.client.support import create_basis_model

@@ -7,7 +7,7 @@ import pytest
 
 from fedauc.api import Cluster
 from fedauc.cli.revoke import revoke_identity
-from fedauc.client.key_changes import fetch_allowlist
+from fedauc.client.operator.key_changes import fetch_allowlist
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.roster import load_roster
 from fedauc.pki.authority import CertificateError

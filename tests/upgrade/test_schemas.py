@@ -6,7 +6,7 @@ from fedauc.protocol.member_messages import (
     MemberMessage,
     ReplicaMessage,
 )
-from fedauc.rounds.records import Record
+from fedauc.rounds.state.records import Record
 
 
 def test_no_stored_or_wire_struct_refuses_a_setting_of_another_release():

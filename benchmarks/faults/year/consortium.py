@@ -20,8 +20,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fedauc.cli.main import app
-from fedauc.simulation.local_cluster import reserve_port
-from fedauc.simulation.process_groups import ProcessGroup, supervise_groups
+from fedauc.simulation.cluster.local_cluster import reserve_port
+from fedauc.simulation.processes.process_groups import ProcessGroup, supervise_groups
 
 DOCS_DIRECTORY = Path(__file__).parents[3] / "docs" / "operators"
 TIMEOUT_SECONDS = 120

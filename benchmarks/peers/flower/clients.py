@@ -16,9 +16,9 @@ from flwr.common import Code, FitIns, FitRes, GetPropertiesIns, GetPropertiesRes
 
 from benchmarks.peers.flower.interface import MemberTask
 from benchmarks.peers.flower.workload import LABEL
-from fedauc.data.loading import load_member_rows
-from fedauc.data.rows import MemberRows
-from fedauc.data.spec import FeatureSpec
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.features.spec import FeatureSpec
+from fedauc.data.partitions.loading import load_member_rows
 
 SUCCESS = Status(Code.OK, "")
 NO_ROWS = MemberRows(np.empty((0, 0), np.float32), np.empty((0, 0), np.float32), (0, 0))

@@ -7,9 +7,9 @@ import numpy as np
 
 from benchmarks.peers.flower.interface import Federation, MemberTask
 from fedauc.algorithms.factory import create_model
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.protocol.job import convert_settings
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 
 
 class EmptyRound:

@@ -19,7 +19,7 @@ from ml_dtypes import bfloat16
 from benchmarks.peers.flower.interface import Federation, MemberTask
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import FloatArray, Model, ModelSettings
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 
 WARMUP_ROUNDS = 5
 MIN_BATCH_ROWS = 16

@@ -10,9 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import Model
-from fedauc.data.rows import MemberRows
-from fedauc.training.holdout import EncodedHoldout
-from fedauc.training.interface import LocalTrainer
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.training.contract.interface import LocalTrainer
+from fedauc.training.holdout.parts import EncodedHoldout
 
 
 class Federation(NamedTuple):

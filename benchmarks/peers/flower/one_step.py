@@ -25,11 +25,11 @@ from fedauc.masking.summaries import Summaries
 from fedauc.protocol.job import convert_settings
 from fedauc.simulation.attacks.unmasked_payload import FORMAT_VERSION, encode_update
 from fedauc.simulation.ceilings import CEILING_FACTOR
+from fedauc.training.contract.interface import OpenedSum, Snapshot, TrainingPlan
+from fedauc.training.contract.payload import HEADER, admit_header
+from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.interface import OpenedSum, Snapshot, TrainingPlan
-from fedauc.training.local import create_local_trainer
-from fedauc.training.payload import HEADER, admit_header
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.member.local import create_local_trainer
 
 CORES = os.sched_getaffinity(0)  # Before the server pins itself to one.
 DEFAULT_OVERRIDES = {"screening": {"enabled": False}, "boosting_rounds": 0}

@@ -22,8 +22,8 @@ from threadpoolctl import threadpool_limits
 from benchmarks.peers.flower.interface import Algorithm
 from benchmarks.peers.flower.selection import ClientSelector
 from benchmarks.peers.flower.workload import ALGORITHMS, LABEL, Workload
-from fedauc.data.loading import load_member_rows
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.partitions.loading import load_member_rows
 
 CHECKPOINT_COUNT = 10
 ROW_LIMIT_TRIAL = {"rounds": 10_000}  # Long enough to reach each algorithm's largest sample.

@@ -15,10 +15,10 @@ from benchmarks.peers.flower.selection import ClientSelector
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.algorithms.model import Model
 from fedauc.algorithms.network import list_continuous_inputs
-from fedauc.data import loading
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions import loading
 from fedauc.simulation.scenario import assign_behaviors, load_scenario
-from fedauc.training.holdout import LabelledRows, encode_holdout, split_holdout
+from fedauc.training.holdout.parts import LabelledRows, encode_holdout, split_holdout
 
 LABEL = "label"
 ALGORITHMS: dict[str, Callable[[Federation, dict[str, Any]], Algorithm]] = {

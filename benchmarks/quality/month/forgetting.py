@@ -24,11 +24,11 @@ from benchmarks.quality.month.generate import DaySettings, write_day
 from benchmarks.quality.month.metrics import measure_scores
 from fedauc.algorithms.factory import create_spec_model, transfer_weights
 from fedauc.algorithms.metrics import compute_metrics
-from fedauc.data.loading import read_holdout
-from fedauc.data.rows import MemberRows
-from fedauc.data.spec import FeatureSettings, FeatureSpec
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.features.spec import FeatureSettings, FeatureSpec
+from fedauc.data.partitions.loading import read_holdout
 from fedauc.screening.settings import ScreeningSettings
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import Consortium, load_consortium, run_rounds
 
 HOLDER_INDEX, HOSTILE_INDEX = 2, 3  # bank-03 and bank-04.

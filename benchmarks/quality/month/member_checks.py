@@ -13,8 +13,8 @@ from pathlib import Path
 from benchmarks.quality.data_checks import ROW_LIMITS, create_loader
 from benchmarks.quality.month.generate import FIRST_DAY, DaySettings, write_holdout, write_member
 from benchmarks.quality.month.population import BANKS
-from fedauc.data.loading import count_member_rows, list_member_files, read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import count_member_rows, list_member_files, read_holdout
 from fedauc.simulation.ceilings import compute_row_ceilings
 
 

@@ -19,7 +19,7 @@ import pyarrow.parquet as pq
 from benchmarks.quality.month.generate import FIRST_DAY, LAST_DAY, DaySettings, write_day
 from benchmarks.quality.month.metrics import measure_scores
 from benchmarks.quality.week.deployment import CEILING_FACTOR, Deployment, read_code_block
-from fedauc.data.loading import count_member_rows, list_member_files
+from fedauc.data.partitions.loading import count_member_rows, list_member_files
 
 
 def create_deployment(run_directory: Path, stack: ExitStack) -> Deployment:

@@ -9,8 +9,8 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from fedauc.simulation.local_cluster import reserve_port
-from fedauc.simulation.process_groups import ProcessGroup, supervise_groups
+from fedauc.simulation.cluster.local_cluster import reserve_port
+from fedauc.simulation.processes.process_groups import ProcessGroup, supervise_groups
 
 RUNBOOK_PATH = Path(__file__).parents[3] / "docs" / "operators" / "runbook.md"
 REPLICA_COUNT = 3

@@ -20,9 +20,9 @@ from sklearn.metrics import roc_auc_score
 
 from benchmarks.quality.week.deployment import CEILING_FACTOR, Deployment, read_code_block
 from fedauc.api import Cluster, predict_table
-from fedauc.data.holdout import read_holdout
-from fedauc.data.spec import FeatureSettings
-from fedauc.training.holdout import compute_report_mask
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.holdout.reading import read_holdout
+from fedauc.training.holdout.parts import compute_report_mask
 from testing.card_tables import ID_COLUMN, create_card_day
 
 DAY_COUNT = 7

@@ -21,7 +21,7 @@ import pyarrow.parquet as pq
 
 from benchmarks.quality.week.deployment import CEILING_FACTOR, Deployment, read_code_block
 from benchmarks.quality.week.next_day import NextDay
-from fedauc.data.loading import count_member_rows, list_member_files
+from fedauc.data.partitions.loading import count_member_rows, list_member_files
 from fedauc.data.synthetic.traffic import NEW_COLUMN, NEW_COLUMN_DAY
 
 # By day: the column that one bank multiplies and the factor, or None for yesterday's file.

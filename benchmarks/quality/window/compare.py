@@ -26,10 +26,10 @@ from benchmarks.quality.window.lightgbm_reference import (
 )
 from benchmarks.quality.window.version_losses import SEEDS, format_metrics, run_jobs
 from fedauc.algorithms.metrics import Metrics, compute_metrics
-from fedauc.data import loading
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions import loading
 from fedauc.data.synthetic.writing import TEST_TABLE_NAME
-from fedauc.training.holdout import compute_report_mask
+from fedauc.training.holdout.parts import compute_report_mask
 
 TREE_CASES = {"pooled-lightgbm": train_pooled, "largest-member-lightgbm": train_largest_member}
 

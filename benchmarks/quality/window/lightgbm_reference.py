@@ -9,9 +9,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from fedauc.data import loading
-from fedauc.data.spec import FeatureSettings
-from fedauc.training.holdout import VALIDATION_MODULUS, compute_report_mask
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions import loading
+from fedauc.training.holdout.parts import VALIDATION_MODULUS, compute_report_mask
 
 NON_FEATURE_COLUMNS = "label", "transaction_id", "event_time"
 MAX_NATIVE_CARDINALITY = 32  # A text column with more values is replaced by its fraud rates.

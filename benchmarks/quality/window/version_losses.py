@@ -21,10 +21,10 @@ import numpy as np
 from fedauc.algorithms.comparison import ClassScores
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.metrics import Metrics, compute_metrics
-from fedauc.data.loading import count_member_rows, load_member_rows
+from fedauc.data.partitions.loading import count_member_rows, load_member_rows
 from fedauc.data.synthetic.writing import TEST_TABLE_NAME
-from fedauc.training.holdout import ClassRows
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
+from fedauc.training.holdout.parts import ClassRows
 from testing.in_process import Consortium, load_consortium, run_rounds
 
 SEEDS = range(1101, 1106)  # They had no part in tuning.

@@ -5,7 +5,7 @@ The project's records already had the case of batches under 24,000 rows.
 
 **Cause.** The sentence depended only on `screening.enabled`, and on a row count that included copies.
 
-**Fix.** `coordinator/job_margin.py` lists each way in which a job differs from the measured ones, and states a margin only if there is none.
+**Fix.** `coordinator/api/job_margin.py` lists each way in which a job differs from the measured ones, and states a margin only if there is none.
 A working set has its own figure. The count is that of the distinct reference fraud rows.
 
 **Tests.** `tests/coordinator/test_job_margin.py`.

@@ -8,7 +8,7 @@
   `Ada` and `Oslo` as column names.
 - **Cause:** the header was the likeliest row. Three rounds of better scores each left a tie.
 - **Fix:** only the held-out table's names are published, and its header must hold the label's name above valid labels. A data
-  row can do that only if the name is also a label. In that case `data/csv_confirmation.py` requires another name from the
+  row can do that only if the name is also a label. In that case `data/holdout/csv_confirmation.py` requires another name from the
   job file, the parent or the promoted model, or a word above a column of decimals, which no valid row has. Otherwise the
   error names the cause and the remedy.
 - **Rejected:** always requiring a second name, which would refuse every ordinary table with a label `fraud` of `fraud` and

@@ -8,7 +8,7 @@ answered "missing" for its intact copy, so the cluster stayed down.
 never seen.
 
 **Fix.** Each header names its predecessor's term. The last entry defines the log, and an earlier entry without a proof
-becomes a gap that a peer's header confirms or replaces (`replication/chain.py`). The metadata's commit index has a
+becomes a gap that a peer's header confirms or replaces (`replication/storage/chain.py`). The metadata's commit index has a
 term, so it does not apply to another history's segments. `verify` reports both mismatches.
 
 **Failed attempts.** Cutting the log at the mismatch was rejected, because it could delete the only copy. The first

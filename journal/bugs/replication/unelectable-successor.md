@@ -10,7 +10,7 @@ leader to B delayed a possible handover by over 30 s.
 Each leader resigned to P, and P to B, which had two of five votes. The one-way cut was the same mistake: the leader heard B, so
 it did not look for an intermediate leader. The direct handover had the mistake before da542ba.
 
-**Fix.** While a replica is impaired, the replicas near it exchange probes (replication/connectivity.py). A replica is electable if
+**Fix.** While a replica is impaired, the replicas near it exchange probes (replication/consensus/connectivity.py). A replica is electable if
 its two-way links form a quorum under the recovery rule, without blocked disks. A leader resigns only to an electable replica.
 Probes change no term, crash vector or log.
 

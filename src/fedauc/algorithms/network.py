@@ -28,7 +28,7 @@ from fedauc.algorithms.model import (
     split_blocks,
     split_matrices,
 )
-from fedauc.data.spec import FeatureSpec, compute_basis_count, get_continuous_feature
+from fedauc.data.features.spec import FeatureSpec, compute_basis_count, get_continuous_feature
 
 # Stored models depend on the constants of this group.
 INDICATOR_SCALE = 2.0

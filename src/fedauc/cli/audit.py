@@ -20,7 +20,7 @@ def show_audit(
     is_json_output: JsonOutput = False,
 ) -> None:
     """List who made each enrollment, revocation, submission, cancellation, promotion or erasure."""
-    from fedauc.rounds.quorum import join_names
+    from fedauc.rounds.policy.quorum import join_names
 
     with open_cluster(operator) as cluster:
         events = cluster.list_audit_events(since)

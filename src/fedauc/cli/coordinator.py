@@ -10,7 +10,7 @@ def run_coordinator(
     directory: Annotated[Path, typer.Argument(help="A replica directory from `fedauc init`.")],
 ) -> None:
     """Run one coordinator replica."""
-    from fedauc.coordinator.fork_server import MIN_COMPILING_WORKER_COUNT, ForkServer
+    from fedauc.coordinator.workers.fork_server import MIN_COMPILING_WORKER_COUNT, ForkServer
     from fedauc.deployment.config import load_replica_config
     from fedauc.process import run_concurrently, run_service
 

@@ -101,7 +101,7 @@ def enroll_identity(
             replace(item, model_name=model, former_model_name=leave_model) for item in applicants
         ]
         if is_renewal := provisioning.has_earlier_enrollment(directory, applicants):
-            from fedauc.client import key_changes
+            from fedauc.client.operator import key_changes
 
             allowlist = key_changes.fetch_allowlist(directory / "operator")
             if allowlist is None and role != "replica":

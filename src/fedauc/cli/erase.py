@@ -16,7 +16,7 @@ from fedauc.cli.options import (
 from fedauc.errors import FedaucError
 
 if TYPE_CHECKING:
-    from fedauc.client.cluster import Cluster
+    from fedauc.client.operator.cluster import Cluster
     from fedauc.protocol.operator_messages import ReplicaStatus
 
 POLL_SECONDS = 0.2

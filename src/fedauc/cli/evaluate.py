@@ -13,8 +13,8 @@ from fedauc.errors import FedaucError
 from fedauc.pki.identity import DEFAULT_MODEL
 
 if TYPE_CHECKING:
-    from fedauc.client.evaluation import Comparison, Evaluation, ThresholdOutcome
     from fedauc.client.model_file import TrainedModel
+    from fedauc.client.scoring.evaluation import Comparison, Evaluation, ThresholdOutcome
 
 ModelArgument = Annotated[
     str, typer.Argument(metavar="MODEL", help="A safetensors file or a version number.")
@@ -52,7 +52,7 @@ def show_evaluation(
     json_output: JsonOutput = False,
 ) -> None:
     """Measure a model and its alert thresholds on the rows of TABLE."""
-    from fedauc.client.evaluation import evaluate_model
+    from fedauc.client.scoring.evaluation import evaluate_model
 
     logging.basicConfig(format="warning: %(message)s")
     evaluation = evaluate_model(
@@ -141,7 +141,7 @@ def show_comparison(
 
     One MODEL may be column:NAME, a column of TABLE with your own scores, higher for fraud.
     """
-    from fedauc.client.evaluation import SCORE_COLUMN, compare_models
+    from fedauc.client.scoring.evaluation import SCORE_COLUMN, compare_models
 
     logging.basicConfig(format="warning: %(message)s")
     first_model, second_model = (

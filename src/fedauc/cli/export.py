@@ -98,7 +98,7 @@ def export_model(
             "--version and --model"
         )
     if is_onnx:
-        from fedauc.client.onnx_export import export_onnx
+        from fedauc.client.onnx.export import export_onnx
 
         export_onnx(
             model,

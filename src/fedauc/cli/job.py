@@ -15,7 +15,7 @@ from fedauc.errors import escape_text
 from fedauc.pki.identity import DEFAULT_MODEL
 
 if TYPE_CHECKING:
-    from fedauc.client.cluster import Cluster
+    from fedauc.client.operator.cluster import Cluster
     from fedauc.protocol.operator_messages import JobStatus
 
 EXIT_CODES = {"queued": 0, "running": 0, "finished": 0, "failed": 3, "cancelled": 4}
@@ -34,7 +34,7 @@ def check_job(
 ) -> None:
     """Show what a job would publish, without sending it. Exits with 1 for a faulty table."""
     from fedauc.cli.job_check import print_job_check
-    from fedauc.client import job_check
+    from fedauc.client.jobs import check as job_check
     from fedauc.protocol.job import load_job_spec
 
     if operator is None:
@@ -183,7 +183,7 @@ def cancel_job(
 @contextmanager
 def _report_confirmation(request_name: str) -> Iterator[None]:
     """Distinguish the timeout of a later read from that of the request itself."""
-    from fedauc.client.connection import UnavailableError
+    from fedauc.client.operator.connection import UnavailableError
 
     try:
         yield
@@ -194,8 +194,8 @@ def _report_confirmation(request_name: str) -> Iterator[None]:
 
 def _report_job(cluster: "Cluster", job_id: int, wait: bool, is_json_output: bool) -> None:
     from fedauc.cli.progress import JobProgress
-    from fedauc.client.cluster import JobError
-    from fedauc.client.connection import UnavailableError
+    from fedauc.client.operator.cluster import JobError
+    from fedauc.client.operator.connection import UnavailableError
 
     if wait:
         try:

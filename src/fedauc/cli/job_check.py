@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 
 from fedauc.cli.job_report import describe_table_findings
-from fedauc.client.job_check import JobCheck
-from fedauc.data.spec import CategoricalFeature, Feature
+from fedauc.client.jobs.check import JobCheck
+from fedauc.data.features.spec import CategoricalFeature, Feature
 from fedauc.errors import escape_text
 
 

@@ -12,7 +12,7 @@ from fedauc.errors import escape_text
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job_report import JobReport, MemberOutcome
 from fedauc.protocol.operator_messages import JobStatus
-from fedauc.rounds.quorum import join_names
+from fedauc.rounds.policy.quorum import join_names
 
 DIGEST_PREFIX_LENGTH = 8
 

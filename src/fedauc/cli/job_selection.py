@@ -8,7 +8,7 @@ from fedauc.errors import FedaucError
 from fedauc.pki.identity import DEFAULT_MODEL
 
 if TYPE_CHECKING:
-    from fedauc.client.cluster import Cluster
+    from fedauc.client.operator.cluster import Cluster
 
 JobArgument = Annotated[
     int | None, typer.Argument(help="Default: the model's newest training job.")

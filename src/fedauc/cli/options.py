@@ -10,7 +10,7 @@ import typer
 from fedauc.errors import escape_text
 
 if TYPE_CHECKING:
-    from fedauc.client.cluster import Cluster
+    from fedauc.client.operator.cluster import Cluster
 
 OperatorDirectory = Annotated[
     Path,
@@ -28,7 +28,7 @@ def create_date_option(description: str) -> Any:
 
 
 def open_cluster(operator_directory: Path) -> "Cluster":
-    from fedauc.client.cluster import Cluster
+    from fedauc.client.operator.cluster import Cluster
 
     return Cluster(operator_directory)
 

@@ -10,7 +10,7 @@ from rich.progress import Progress as ProgressBar
 from fedauc.errors import escape_text
 from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.operator_messages import Job, JobStatus, Progress, VersionSummary
-from fedauc.rounds.quorum import join_names
+from fedauc.rounds.policy.quorum import join_names
 
 MAX_LISTED_MEMBERS = 10
 LINES_PER_JOB = 10

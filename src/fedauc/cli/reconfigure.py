@@ -8,7 +8,7 @@ import typer
 from fedauc.errors import escape_text
 
 if TYPE_CHECKING:
-    from fedauc.replication.generation import Generation
+    from fedauc.replication.contract.generation import Generation
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 
@@ -47,7 +47,7 @@ def reconfigure_replicas(
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
 ) -> None:
     """Start a generation with the enrolled replicas and the archive. Safe to repeat."""
-    from fedauc.client.key_changes import publish_enrollments, publish_revocations
+    from fedauc.client.operator.key_changes import publish_enrollments, publish_revocations
     from fedauc.client.reconfiguration.change import ChangeRequest, apply_change
     from fedauc.client.reconfiguration.forced import ForcedChange
     from fedauc.client.reconfiguration.planned import PlannedChange

@@ -43,9 +43,9 @@ def recover_replica(
     Use it for a restore, or if `fedauc status` waits for replicas that cannot return. In any
     order, stop, recover and start every surviving replica. Then run `fedauc reconfigure --force`.
     """
-    from fedauc.coordinator.verification import reject_nested_copy
+    from fedauc.coordinator.storage.verification import reject_nested_copy
     from fedauc.deployment.config import load_replica_config
-    from fedauc.replication.seal import seal_log
+    from fedauc.replication.storage.seal import seal_log
 
     config = load_replica_config(directory)
     reject_nested_copy(config)

@@ -32,7 +32,7 @@ def revoke_identity(
 
 
 def _revoke_keys(operator_directory: Path, role: Role, name: str) -> None:
-    from fedauc.client import key_changes
+    from fedauc.client.operator import key_changes
     from fedauc.deployment.authority_directory import load_authority_config
     from fedauc.deployment.roster import (
         ROSTER_FILE,

@@ -86,8 +86,8 @@ def run_and_summarize(settings: SimulationSettings) -> None:
     from fedauc.cli.job_report import describe_table_findings, summarize_member_problems
     from fedauc.cli.progress import JobProgress
     from fedauc.errors import escape_text
+    from fedauc.simulation.processes.watchdog import SimulationError
     from fedauc.simulation.runner import run_simulation
-    from fedauc.simulation.watchdog import SimulationError
 
     # Like Ctrl-C, SIGTERM ends the child processes before this one.
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))

@@ -11,7 +11,7 @@ from fedauc.errors import escape_text
 
 if TYPE_CHECKING:
     from fedauc.protocol.operator_messages import ReplicaStatus
-    from fedauc.replication.generation import Generation
+    from fedauc.replication.contract.generation import Generation
 
 JOB_TIMEOUT_SECONDS = 10.0
 GENERATION_FIELDS = "number", "digest", "replica_ids", "archive_url"
@@ -21,8 +21,8 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
     """Show the replicas, the models and the newest job. Exits with 1 if no replica leads."""
     from fedauc.cli.job_list import print_model_list
     from fedauc.cli.progress import describe_job, describe_two_replica_screening
-    from fedauc.client.cluster import Cluster
-    from fedauc.client.connection import UnavailableError
+    from fedauc.client.operator.cluster import Cluster
+    from fedauc.client.operator.connection import UnavailableError
 
     job_status = newest = job_error = None
     models = []

@@ -13,7 +13,7 @@ def verify_directory(
     is_json_output: JsonOutput = False,
 ) -> None:
     """Check a log's checksums and digest chain offline. Exits with 1 if it is damaged."""
-    from fedauc.coordinator.verification import reject_nested_copy, verify_log
+    from fedauc.coordinator.storage.verification import reject_nested_copy, verify_log
     from fedauc.deployment.config import load_replica_config
 
     config = load_replica_config(directory)

@@ -12,13 +12,13 @@ def run_worker_host(
     ],
 ) -> None:
     """Run a worker host, which serves a share of one replica's members."""
-    from fedauc.coordinator.fork_server import ForkServer
+    from fedauc.coordinator.workers.fork_server import ForkServer
     from fedauc.deployment.config import load_worker_host_config
     from fedauc.process import run_service
 
     config = load_worker_host_config(directory)
     fork_server = ForkServer(config)
 
-    from fedauc.coordinator.worker_host import serve_replica
+    from fedauc.coordinator.workers.worker_host import serve_replica
 
     run_service(serve_replica(config, fork_server))

@@ -23,7 +23,7 @@ from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import FloatArray, Model, ModelSettings, ModuleSignature
 from fedauc.algorithms.thresholds import MAX_FALSE_POSITIVE_RATE
 from fedauc.arguments import list_names
-from fedauc.data.spec import FeatureSpec
+from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.storage.locations import parse_location
 from fedauc.errors import FedaucError, report_file_errors
 from fedauc.protocol.stored_model import create_member_spec

@@ -16,13 +16,13 @@ from fedauc.data.read_ahead import submit_ahead
 from fedauc.deployment.archive_store import ArchiveStore
 from fedauc.errors import FedaucError
 from fedauc.protocol.stored_model import create_member_spec
-from fedauc.replication import archive
-from fedauc.replication.generation_entries import get_application_data
-from fedauc.replication.interface import ReplicatedLog
-from fedauc.replication.offline import open_log_read_only
-from fedauc.rounds.archive import Archive
-from fedauc.rounds.records import decode_record
-from fedauc.rounds.state import ClusterState, NotFoundError
+from fedauc.replication.contract import archive
+from fedauc.replication.contract.interface import ReplicatedLog
+from fedauc.replication.storage.generation_entries import get_application_data
+from fedauc.replication.storage.offline import open_log_read_only
+from fedauc.rounds.state.archive import Archive
+from fedauc.rounds.state.records import decode_record
+from fedauc.rounds.state.replicated_state import ClusterState, NotFoundError
 
 ARCHIVE_REQUEST_COUNT = 16  # Concurrent ones.
 

@@ -12,16 +12,16 @@ import pyarrow.parquet as pq
 
 from fedauc.algorithms.model import FloatArray
 from fedauc.arguments import list_names
-from fedauc.client.explanation import Explainer
-from fedauc.client.few_rows import FewRowsEncoder, select_plain_columns
-from fedauc.client.kept_types import cast_values
 from fedauc.client.model_file import TrainedModel
-from fedauc.client.prediction_input import PredictionInput
-from fedauc.client.scorer import Scorer
+from fedauc.client.scoring.explanation import Explainer
+from fedauc.client.scoring.few_rows import FewRowsEncoder, select_plain_columns
+from fedauc.client.scoring.kept_types import cast_values
+from fedauc.client.scoring.prediction_input import PredictionInput
+from fedauc.client.scoring.scorer import Scorer
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.errors import DataError
-from fedauc.data.sources import list_source_files
 from fedauc.data.storage.locations import parse_location
+from fedauc.data.storage.sources import list_source_files
 from fedauc.errors import report_file_errors
 
 _FORMULA_START = r"^(\s*[-+=@])"

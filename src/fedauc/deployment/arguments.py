@@ -6,7 +6,7 @@ import re
 from itertools import zip_longest
 from pathlib import Path
 
-from fedauc.data.spec import normalize_column_name
+from fedauc.data.features.spec import normalize_column_name
 from fedauc.deployment.applicants import Applicant, ProvisioningError
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.errors import FedaucError

@@ -12,7 +12,7 @@ from fedauc.deployment.config import MAX_REPLICA_ID, OperatorConfig, ReplicaAddr
 from fedauc.deployment.roster import Roster, edit_roster
 from fedauc.pki.generation_pin import format_key_digest
 from fedauc.pki.identity import Identity
-from fedauc.replication.generation import Generation, Voter
+from fedauc.replication.contract.generation import Generation, Voter
 
 
 def list_next_voters(roster: Roster, generation: Generation) -> list[Voter]:

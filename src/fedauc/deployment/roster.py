@@ -18,7 +18,7 @@ from fedauc.pki.allowlist import NO_KEY, Allowlist, KeyChange, create_key_change
 from fedauc.pki.authority import compute_key_token
 from fedauc.pki.identity import Enrollment, Identity, Role
 from fedauc.pki.legacy_revocations import read_serials
-from fedauc.replication.generation import Voter
+from fedauc.replication.contract.generation import Voter
 
 ROSTER_FILE = "roster.json"
 

@@ -14,7 +14,7 @@ from fedauc.evaluation.layout import (
     Layout,
 )
 from fedauc.masking.codec import UpdateCodec
-from fedauc.training.payload import MAX_BATCH_ROWS, LocalUpdate
+from fedauc.training.contract.payload import MAX_BATCH_ROWS, LocalUpdate
 
 # Per member and class. More could fail the range check, so a larger class is sampled.
 MAX_COUNTED_ROWS = 2**22

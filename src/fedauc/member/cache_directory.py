@@ -16,9 +16,9 @@ import numpy as np
 import pyarrow as pa
 from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 
-from fedauc.data.batch import Batch, DecimalMark
-from fedauc.data.distinct_ids import IdSketch
-from fedauc.data.partitions import ColumnRequest, Partition, RowCounts
+from fedauc.data.batches.batch import Batch, DecimalMark
+from fedauc.data.encoding.distinct_ids import IdSketch
+from fedauc.data.partitions.samples import ColumnRequest, Partition, RowCounts
 from fedauc.data.storage.base import Revision
 from fedauc.errors import describe_error
 from fedauc.files import write_private_file

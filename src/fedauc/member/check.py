@@ -3,8 +3,8 @@
 import asyncio
 from collections.abc import Callable
 
-from fedauc.data.loading import check_member_rows
-from fedauc.data.profiling import PROFILE_ROW_COUNT
+from fedauc.data.fitting.profiling import PROFILE_ROW_COUNT
+from fedauc.data.partitions.loading import check_member_rows
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError
 from fedauc.member.connections import REPLICA_LIMITS

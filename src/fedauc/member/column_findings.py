@@ -10,7 +10,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedauc.data.column_statistics import (
+from fedauc.data.encoding.flag_check import AMBIGUOUS_FLAG_REASON, list_flag_columns
+from fedauc.data.features.column_statistics import (
     DISTINCT,
     EXTREME_MAGNITUDES,
     GROSS_SHARE,
@@ -23,11 +24,15 @@ from fedauc.data.column_statistics import (
     Values,
     compare_profiles,
 )
-from fedauc.data.flag_check import AMBIGUOUS_FLAG_REASON, list_flag_columns
-from fedauc.data.partition_summary import SUMMARY_ROW_COUNT, PartitionSummary, summarize_partitions
-from fedauc.data.partitions import Partition, RowCounts, sum_row_counts
-from fedauc.data.profiling import MIN_TAIL_DISTINCT_COUNT, measure_unknown_shares
-from fedauc.data.spec import MAX_TEXT_LENGTH, CategoricalFeature, FeatureSpec, normalize_column_name
+from fedauc.data.features.spec import (
+    MAX_TEXT_LENGTH,
+    CategoricalFeature,
+    FeatureSpec,
+    normalize_column_name,
+)
+from fedauc.data.fitting.profiling import MIN_TAIL_DISTINCT_COUNT, measure_unknown_shares
+from fedauc.data.partitions.samples import Partition, RowCounts, sum_row_counts
+from fedauc.data.partitions.summary import SUMMARY_ROW_COUNT, PartitionSummary, summarize_partitions
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_finding import PartitionFinding
 from fedauc.protocol.data_report import DataFinding

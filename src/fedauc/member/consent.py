@@ -13,12 +13,12 @@ import msgspec
 import tomli_w
 
 from fedauc.arguments import list_names
-from fedauc.data.spec import TEMPORARY_REASONS, FeatureSpec, normalize_column_name
+from fedauc.data.features.spec import TEMPORARY_REASONS, FeatureSpec, normalize_column_name
 from fedauc.deployment.config import JobMinimums, MemberConfig, load_member_config
 from fedauc.errors import FedaucError
 from fedauc.files import replace_file
 from fedauc.member.data_history import HISTORY_FILE
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 
 CONSENT_FILE = "consent.toml"
 MAX_LISTED_COLUMN_COUNT = 5

@@ -6,9 +6,9 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from fedauc.data.labels import AMBIGUOUS_LABEL_REASON, lists_label_f
-from fedauc.data.partitions import Partition, RowCounts, add_counts, sum_row_counts
-from fedauc.data.spec import FeatureSpec
+from fedauc.data.encoding.labels import AMBIGUOUS_LABEL_REASON, lists_label_f
+from fedauc.data.features.spec import FeatureSpec
+from fedauc.data.partitions.samples import Partition, RowCounts, add_counts, sum_row_counts
 from fedauc.member.data_history import JobRecord
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_finding import PartitionFinding

@@ -11,14 +11,14 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from fedauc.data.partitions import (
+from fedauc.data.features.spec import FeatureSpec
+from fedauc.data.partitions.samples import (
     Partition,
     RowCounts,
     add_counts,
     count_distinct_rows,
     sum_row_counts,
 )
-from fedauc.data.spec import FeatureSpec
 from fedauc.member.column_findings import check_columns, check_flags
 from fedauc.member.consent import Consent
 from fedauc.member.count_findings import check_copies, check_labels, compare_counts

@@ -14,7 +14,7 @@ from typing import Self
 import msgspec
 from msgspec.structs import replace
 
-from fedauc.data.partitions import RowCounts
+from fedauc.data.partitions.samples import RowCounts
 from fedauc.errors import FedaucError
 from fedauc.files import write_private_file
 

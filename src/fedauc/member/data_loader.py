@@ -13,26 +13,26 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
+from fedauc.data.encoding.rows import MemberRows, remove_copies
 from fedauc.data.errors import DataError
-from fedauc.data.partitions import (
+from fedauc.data.features.spec import FeatureSpec, normalize_column_name
+from fedauc.data.partitions.samples import (
     ColumnRequest,
     RowCounts,
     create_request,
     encode_sample,
     select_sample,
 )
-from fedauc.data.report_filter import estimate_shared_count
-from fedauc.data.rows import MemberRows, remove_copies
-from fedauc.data.sources import (
+from fedauc.data.splitting.report_filter import estimate_shared_count
+from fedauc.data.storage.base import Revision, StorageError
+from fedauc.data.storage.locations import join_location
+from fedauc.data.storage.sources import (
     SourceFiles,
     create_empty_source_error,
     describe_skipped_files,
     scan_source,
 )
-from fedauc.data.spec import FeatureSpec, normalize_column_name
-from fedauc.data.storage.base import Revision, StorageError
-from fedauc.data.storage.locations import join_location
-from fedauc.data.tables import open_table
+from fedauc.data.tables.reading import open_table
 from fedauc.deployment.config import ConfigError, MemberConfig
 from fedauc.errors import FedaucError, escape_text
 from fedauc.member.cache_directory import CACHE_DIRECTORY, CacheDirectory, JobRequest
@@ -49,7 +49,7 @@ from fedauc.protocol.data_report import (
     DataReport,
 )
 from fedauc.protocol.job import JobSpec
-from fedauc.training.payload import MAX_BATCH_ROWS
+from fedauc.training.contract.payload import MAX_BATCH_ROWS
 
 # `min_class_rows` counts distinct rows, so the sample has this multiple of it, to allow for copies.
 MIN_SAMPLE_FACTOR = 16

@@ -10,27 +10,27 @@ from numpy.typing import NDArray
 from xxhash import xxh3_128_hexdigest
 
 from fedauc.client.model_file import TrainedModel
-from fedauc.client.scorer import Scorer
-from fedauc.data.batch import Batch
-from fedauc.data.distinct_ids import convert_to_hashes, convert_to_keys
+from fedauc.client.scoring.scorer import Scorer
+from fedauc.data.batches.batch import Batch
+from fedauc.data.batches.selection import select_features
+from fedauc.data.encoding.distinct_ids import convert_to_hashes, convert_to_keys
+from fedauc.data.encoding.labels import LabelReader
+from fedauc.data.encoding.ranges import check_ranges
+from fedauc.data.encoding.row_ids import MISSING_ID_HASH, hash_ids
 from fedauc.data.errors import DataError
-from fedauc.data.labels import LabelReader
-from fedauc.data.ranges import check_ranges
-from fedauc.data.report_filter import hash_inputs
-from fedauc.data.row_hashes import exclude_columns
-from fedauc.data.row_ids import MISSING_ID_HASH, hash_ids
-from fedauc.data.selection import select_features
-from fedauc.data.sources import create_empty_source_error, list_source_files
+from fedauc.data.features.value_matching import KeyRules, ValueMatcher
+from fedauc.data.splitting.report_filter import hash_inputs
+from fedauc.data.splitting.row_hashes import exclude_columns
 from fedauc.data.storage.base import SourceFile, download_files
-from fedauc.data.tables import open_table, report_read_errors
-from fedauc.data.value_matching import KeyRules, ValueMatcher
+from fedauc.data.storage.sources import create_empty_source_error, list_source_files
+from fedauc.data.tables.reading import open_table, report_read_errors
 from fedauc.deployment.config import MemberConfig
 from fedauc.evaluation.counts import CountUpdate, ScoredRows, count_rows
 from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask
 from fedauc.member.consent import CONSENT_FILE, ConsentError, check_job_settings, load_consent
 from fedauc.member.trained_rows import load_trained_rows
 from fedauc.protocol.promoted_model import decode_stored_model
-from fedauc.training.interface import MemberPlan
+from fedauc.training.contract.interface import MemberPlan
 from fedauc.wire import decode_strictly
 
 Hashes = NDArray[np.uint64]

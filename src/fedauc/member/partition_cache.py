@@ -14,13 +14,7 @@ from dataclasses import dataclass
 from xxhash import xxh3_64_intdigest
 
 from fedauc.data.errors import DataError
-from fedauc.data.partition_summary import (
-    MAX_HASHED_ROW_COUNT,
-    SUMMARY_ROW_COUNT,
-    PartitionSummary,
-    summarize_partitions,
-)
-from fedauc.data.partitions import (
+from fedauc.data.partitions.samples import (
     ColumnRequest,
     JobSample,
     Partition,
@@ -30,8 +24,14 @@ from fedauc.data.partitions import (
     count_distinct_rows,
     read_partition,
 )
+from fedauc.data.partitions.summary import (
+    MAX_HASHED_ROW_COUNT,
+    SUMMARY_ROW_COUNT,
+    PartitionSummary,
+    summarize_partitions,
+)
 from fedauc.data.storage.base import Revision, SourceFile, StorageError, download_files
-from fedauc.data.tables import report_read_errors
+from fedauc.data.tables.reading import report_read_errors
 from fedauc.member.cache_directory import CacheDirectory
 
 MIN_SAMPLE_SIZES = MAX_HASHED_ROW_COUNT, SUMMARY_ROW_COUNT

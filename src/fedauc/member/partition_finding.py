@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from fedauc.data.partitions import Partition
+from fedauc.data.partitions.samples import Partition
 from fedauc.protocol.data_report import DataFinding
 
 

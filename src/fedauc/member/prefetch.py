@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from fedauc.member.data_loader import CheckedRows
 from fedauc.protocol.member_messages import Assignment
 from fedauc.timeouts import TIMEOUTS
-from fedauc.training.interface import LocalTrainer
+from fedauc.training.contract.interface import LocalTrainer
 
 LoadedJob = tuple[CheckedRows, LocalTrainer | None]
 

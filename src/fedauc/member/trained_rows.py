@@ -13,11 +13,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.data.distinct_ids import convert_to_hashes
-from fedauc.data.partitions import Partition
-from fedauc.data.report_filter import MAX_CHANCE_MATCH_SHARE, hash_inputs
-from fedauc.data.rows import MemberRows
-from fedauc.data.spec import FeatureSpec
+from fedauc.data.encoding.distinct_ids import convert_to_hashes
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.features.spec import FeatureSpec
+from fedauc.data.partitions.samples import Partition
+from fedauc.data.splitting.report_filter import MAX_CHANCE_MATCH_SHARE, hash_inputs
 from fedauc.errors import FedaucError, describe_error
 from fedauc.files import write_private_file
 

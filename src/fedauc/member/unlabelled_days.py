@@ -13,8 +13,8 @@ from pathlib import PurePath
 
 import numpy as np
 
-from fedauc.data.partitions import RowCounts, add_counts
-from fedauc.data.spec import normalize_column_name
+from fedauc.data.features.spec import normalize_column_name
+from fedauc.data.partitions.samples import RowCounts, add_counts
 from fedauc.data.storage.hive import parse_partitions
 
 MIN_EXPECTED_FRAUD_COUNT = 50  # Of a run of consecutive days.

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fedauc.pki.authority import Authority, PublicKey
 from fedauc.pki.identity import Identity
-from fedauc.replication.generation import Generation, GenerationError
+from fedauc.replication.contract.generation import Generation, GenerationError
 
 _ALGORITHM = ec.ECDSA(hashes.SHA256())
 

@@ -20,7 +20,7 @@ from fedauc.errors import FedaucError
 from fedauc.files import replace_file
 from fedauc.pki.authority_signatures import verify_generation
 from fedauc.pki.identity import Identity
-from fedauc.replication.generation import INITIAL_DIGEST, Generation, GenerationError
+from fedauc.replication.contract.generation import INITIAL_DIGEST, Generation, GenerationError
 
 PIN_FILE, LOCK_FILE = "generation.json", "generation.lock"
 _FILE_MODE = 0o644  # The service must read a pin that root has stored with `member --check`.

@@ -8,7 +8,7 @@ import msgspec
 from fedauc.errors import FedaucError
 
 Role = Literal["member", "operator", "analyst", "auditor", "replica", "worker"]
-# These use an operator's directory and client. See `fedauc.coordinator.permissions`.
+# These use an operator's directory and client. See `fedauc.coordinator.api.permissions`.
 OPERATOR_ROLES = "operator", "analyst", "auditor"
 
 MAX_NAME_BYTES = 200

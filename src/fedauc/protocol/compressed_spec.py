@@ -3,7 +3,7 @@
 import msgspec
 import zstandard
 
-from fedauc.data.spec import FeatureSpec
+from fedauc.data.features.spec import FeatureSpec
 from fedauc.errors import FedaucError
 from fedauc.wire import decode_strictly
 

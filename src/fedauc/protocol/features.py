@@ -6,10 +6,10 @@ meaning, so a changed behavior gets a new name.
 
 from collections.abc import Callable
 
-from fedauc.data.spec import FeatureSpec
-from fedauc.training import masked_payload
+from fedauc.data.features.spec import FeatureSpec
 from fedauc.training.boosting.stages import count_boosting_rounds
-from fedauc.training.interface import MemberPlan
+from fedauc.training.contract import masked_payload
+from fedauc.training.contract.interface import MemberPlan
 
 # The features of this release's member, each with the condition under which a job requires it.
 MEMBER_FEATURES: dict[str, Callable[[MemberPlan, FeatureSpec], object]] = {

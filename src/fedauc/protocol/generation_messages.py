@@ -3,8 +3,8 @@
 import msgspec
 
 from fedauc.protocol.message import Message
-from fedauc.replication.generation import Generation
-from fedauc.replication.interface import DirectoryReport
+from fedauc.replication.contract.generation import Generation
+from fedauc.replication.contract.interface import DirectoryReport
 
 
 class ReplicaReport(msgspec.Struct, frozen=True):

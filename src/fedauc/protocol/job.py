@@ -12,12 +12,12 @@ import msgspec
 import numpy as np
 
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
-from fedauc.data.spec import FeatureSettings
-from fedauc.data.split import MEMBER_ROWS_FRACTION
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.features.split import MEMBER_ROWS_FRACTION
 from fedauc.data.storage.locations import join_location
 from fedauc.errors import FedaucError, report_file_errors
 from fedauc.pki.identity import DEFAULT_MODEL, MODEL_NAME_PATTERN
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.contract.settings import TrainingSettings
 from fedauc.wire import find_unknown_fields
 
 Settings = TypeVar("Settings")

@@ -11,7 +11,7 @@ import msgspec
 
 from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.metrics import Metrics
-from fedauc.data.spec import FeatureSpec
+from fedauc.data.features.spec import FeatureSpec
 from fedauc.evaluation.layout import EvaluationSettings
 from fedauc.evaluation.result import EvaluationSummary
 from fedauc.pki.allowlist import Allowlist, KeyChange
@@ -20,7 +20,7 @@ from fedauc.protocol.audit import Author
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec, Name
 from fedauc.protocol.member_messages import MAX_REASON_LENGTH
-from fedauc.replication.interface import LogStatus
+from fedauc.replication.contract.interface import LogStatus
 
 MAX_MEMBER_COUNT = 20_000
 MAX_CHUNK_COUNT = 4096

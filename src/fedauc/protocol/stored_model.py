@@ -4,7 +4,7 @@ import msgspec
 
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import ModelSettings
-from fedauc.data.spec import FeatureSpec
+from fedauc.data.features.spec import FeatureSpec
 
 
 class StoredModel(msgspec.Struct, frozen=True):

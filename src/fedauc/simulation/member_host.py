@@ -28,8 +28,8 @@ import typer
 from threadpoolctl import threadpool_limits
 
 from fedauc.algorithms.parallel import start_threads
-from fedauc.client.submission import read_job_holdout
-from fedauc.data.loading import list_member_files
+from fedauc.client.jobs.submission import read_job_holdout
+from fedauc.data.partitions.loading import list_member_files
 from fedauc.deployment.config import (
     JobMinimums,
     MemberConfig,
@@ -42,13 +42,13 @@ from fedauc.pki.certificates import CERTIFICATE_FILE, read_certificate
 from fedauc.process import run_service
 from fedauc.protocol.job import JobSpec
 from fedauc.simulation.attacks.coalition import Coalition, HostileSpec
-from fedauc.simulation.deferred_recording import DeferredRecorder
-from fedauc.simulation.load_balancing import balance_members, estimate_batch_rows
+from fedauc.simulation.members.deferred_recording import DeferredRecorder
+from fedauc.simulation.members.load_balancing import balance_members, estimate_batch_rows
+from fedauc.simulation.members.simulated_member import HostContext, HostSummary, MemberSupervisor
+from fedauc.simulation.members.version_gate import VersionGate
+from fedauc.simulation.processes.sizing import compute_member_process_count
 from fedauc.simulation.recording import open_recorder
 from fedauc.simulation.scenario import MemberBehavior, assign_behaviors, load_scenario
-from fedauc.simulation.simulated_member import HostContext, HostSummary, MemberSupervisor
-from fedauc.simulation.sizing import compute_member_process_count
-from fedauc.simulation.version_gate import VersionGate
 from fedauc.training.boosting.stages import count_boosting_rounds
 from fedauc.trees.loading import load_kernels
 

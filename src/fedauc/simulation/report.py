@@ -14,8 +14,8 @@ import msgspec
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job_report import BoostingOutcome, MemberOutcome
 from fedauc.protocol.operator_messages import Promotion, Stage, VersionSummary
+from fedauc.simulation.members.simulated_member import HostSummary, MemberFaultStart
 from fedauc.simulation.scenario import Scenario
-from fedauc.simulation.simulated_member import HostSummary, MemberFaultStart
 
 
 class FaultRecord(msgspec.Struct, frozen=True):

@@ -15,11 +15,11 @@ import msgspec
 import uvloop
 
 from fedauc.algorithms.factory import create_spec_model
-from fedauc.client.async_cluster import AsyncCluster
-from fedauc.client.job_check import check_job
+from fedauc.client.jobs.check import check_job
 from fedauc.client.model_file import save_model
+from fedauc.client.operator.async_cluster import AsyncCluster
 from fedauc.coordinator.dashboard.report import write_report_page
-from fedauc.data.loading import find_holdout, list_member_files
+from fedauc.data.partitions.loading import find_holdout, list_member_files
 from fedauc.deployment.config import REPLICA_COUNTS
 from fedauc.pki.identity import DEFAULT_MODEL, validate_name
 from fedauc.protocol.job import JobSpec, load_job_spec
@@ -28,18 +28,18 @@ from fedauc.simulation import report, run_directory
 from fedauc.simulation.checker.events import read_events
 from fedauc.simulation.checker.history import check_history
 from fedauc.simulation.checker.payloads import PayloadFiles
-from fedauc.simulation.faults import FaultInjector
-from fedauc.simulation.job_observer import JobObserver
-from fedauc.simulation.local_cluster import LocalCluster
-from fedauc.simulation.local_members import LocalMembers
-from fedauc.simulation.memory import monitor_memory
-from fedauc.simulation.model_files import ModelFileInspector
-from fedauc.simulation.process_groups import ProcessGroup, supervise_groups
+from fedauc.simulation.cluster.faults import FaultInjector
+from fedauc.simulation.cluster.job_observer import JobObserver
+from fedauc.simulation.cluster.local_cluster import LocalCluster
+from fedauc.simulation.cluster.local_members import LocalMembers
+from fedauc.simulation.cluster.model_files import ModelFileInspector
+from fedauc.simulation.processes.memory import monitor_memory
+from fedauc.simulation.processes.process_groups import ProcessGroup, supervise_groups
+from fedauc.simulation.processes.sizing import compute_worker_count
+from fedauc.simulation.processes.watchdog import ProcessExitError, SimulationError, Watchdog
 from fedauc.simulation.recording import open_recorder
 from fedauc.simulation.scenario import assign_behaviors, load_scenario, validate_replica_count
 from fedauc.simulation.settings import SimulationSettings
-from fedauc.simulation.sizing import compute_worker_count
-from fedauc.simulation.watchdog import ProcessExitError, SimulationError, Watchdog
 
 REQUEST_TIMEOUT_SECONDS = 1e6  # The watchdog bounds every wait.
 

@@ -30,7 +30,7 @@ from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import describe_revocation
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import MAX_MODELS_PER_MEMBER, OPERATOR_ROLES, parse_replica_id
-from fedauc.replication.generation import Generation
+from fedauc.replication.contract.generation import Generation
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport import pin_headers, protocol_headers
 from fedauc.transport.connection import Connection, Limits

@@ -7,7 +7,7 @@ import msgspec
 from websockets.datastructures import Headers
 
 from fedauc.pki.generation_pin import GenerationPin
-from fedauc.replication.generation import INITIAL_DIGEST, Generation, GenerationError
+from fedauc.replication.contract.generation import INITIAL_DIGEST, Generation, GenerationError
 
 # Parties of different generations may connect on this path, because it serves their change.
 GENERATION_PATH = "/generation"

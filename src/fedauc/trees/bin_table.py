@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.data.spec import LOOKUP_INPUT_UNIT
+from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
 from fedauc.trees.columns import BIN_COUNT, MISSING_BIN, NO_INPUT, Bins, Column, NumericColumn
 from fedauc.trees.kernels import compile_loop
 

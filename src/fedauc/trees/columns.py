@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.data.spec import LOOKUP_INPUT_UNIT, FeatureSpec, NumericFeature
+from fedauc.data.features.spec import LOOKUP_INPUT_UNIT, FeatureSpec, NumericFeature
 
 BIN_COUNT, MISSING_BIN = 256, 255
 NO_INPUT = -1

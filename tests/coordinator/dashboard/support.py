@@ -21,7 +21,7 @@ from fedauc.protocol.operator_messages import (
     ReplicaStatus,
     VersionSummary,
 )
-from fedauc.replication.interface import LogStatus
+from fedauc.replication.contract.interface import LogStatus
 from tests.transport.support import close_after_test, issue_credentials
 
 PASSWORD = "0123456789abcdef"

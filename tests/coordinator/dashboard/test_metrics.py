@@ -4,8 +4,8 @@ from msgspec.structs import replace
 from fedauc.coordinator.dashboard.metrics import ModelMetrics, ReplicaMetrics
 from fedauc.coordinator.dashboard.peer_status import ModelStatus
 from fedauc.protocol.operator_messages import ModelSummary, WorkerHostStatus
-from fedauc.replication.generation import create_initial_generation
-from fedauc.replication.interface import LogStatus
+from fedauc.replication.contract.generation import create_initial_generation
+from fedauc.replication.contract.interface import LogStatus
 from tests.coordinator.dashboard.support import ControlledSource, create_summary
 
 GENERATION = create_initial_generation("cluster", {0: {}, 1: {}, 2: {}})

@@ -5,7 +5,7 @@ import pytest
 
 from fedauc.coordinator.dashboard.view import list_promoted_versions
 from fedauc.protocol.operator_messages import ManualPromotion
-from fedauc.rounds.records import VersionPromoted
+from fedauc.rounds.state.records import VersionPromoted
 from tests.rounds.harness import System
 
 

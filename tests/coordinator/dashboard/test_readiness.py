@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from fedauc.coordinator.dashboard.collector import Collector
-from fedauc.replication.generation import create_initial_generation
+from fedauc.replication.contract.generation import create_initial_generation
 from tests.coordinator.dashboard.support import ControlledSource, MemoryPeers
 
 

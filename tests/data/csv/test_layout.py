@@ -7,9 +7,9 @@ import pytest
 
 from fedauc.data.csv.layout import detect_layout
 from fedauc.data.errors import DataError
-from fedauc.data.loading import read_holdout
-from fedauc.data.partitions import ColumnRequest, SamplePlan, read_partition
-from fedauc.data.spec import FeatureSettings, LabelValues
+from fedauc.data.features.spec import FeatureSettings, LabelValues
+from fedauc.data.partitions.loading import read_holdout
+from fedauc.data.partitions.samples import ColumnRequest, SamplePlan, read_partition
 from fedauc.data.storage.local import LocalFile
 from testing.csv_files import COLUMNS, read_rows
 

@@ -7,12 +7,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.data.batch import Batch
+from fedauc.data.batches.batch import Batch
+from fedauc.data.batches.selection import Selection
 from fedauc.data.csv import parsing as csv_parsing
 from fedauc.data.csv.settings import CsvSettings
 from fedauc.data.errors import DataError
-from fedauc.data.selection import Selection
-from fedauc.data.tables import Dataset
+from fedauc.data.tables.reading import Dataset
 
 CELLS = st.text('x,"\n\ré', max_size=6)
 

@@ -4,10 +4,10 @@ import random
 
 import pytest
 
+from fedauc.data.batches.selection import Selection
 from fedauc.data.csv import parsing
-from fedauc.data.selection import Selection
 from fedauc.data.storage.local import LocalFile
-from fedauc.data.tables import open_table
+from fedauc.data.tables.reading import open_table
 from testing.csv_files import COLUMNS, WRITER_ESCAPES, format_rows, read_rows
 
 TITLES = [[], [], [["Export"], []], [["From", "2024-01-01", "To", "31.01.2024", ""]]]

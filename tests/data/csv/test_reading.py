@@ -11,14 +11,19 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.data.batch import Batch
+from fedauc.data.batches.batch import Batch
+from fedauc.data.batches.selection import Selection
 from fedauc.data.csv import parsing as csv_parsing
 from fedauc.data.csv.settings import CsvSettings
 from fedauc.data.errors import DataError
-from fedauc.data.loading import check_member_rows, count_member_rows, load_member_rows, read_holdout
-from fedauc.data.selection import Selection
-from fedauc.data.spec import FeatureSettings, FeatureSpec, NumericFeature
-from fedauc.data.tables import Dataset
+from fedauc.data.features.spec import FeatureSettings, FeatureSpec, NumericFeature
+from fedauc.data.partitions.loading import (
+    check_member_rows,
+    count_member_rows,
+    load_member_rows,
+    read_holdout,
+)
+from fedauc.data.tables.reading import Dataset
 from tests.data.support import create_table, fit_holdout
 
 TABLE = create_table()

@@ -12,13 +12,13 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from fedauc.data.batches.selection import Selection
 from fedauc.data.errors import DataError
-from fedauc.data.loading import count_member_rows
-from fedauc.data.selection import Selection
-from fedauc.data.sources import scan_source
+from fedauc.data.partitions.loading import count_member_rows
 from fedauc.data.storage import base
 from fedauc.data.storage.base import StorageError
-from fedauc.data.tables import Dataset
+from fedauc.data.storage.sources import scan_source
+from fedauc.data.tables.reading import Dataset
 from fedauc.errors import describe_error
 from fedauc.member import partition_cache
 from fedauc.member.consent import CONSENT_FILE

@@ -10,7 +10,7 @@ import pytest
 from sklearn.metrics import roc_auc_score
 
 from fedauc.data.errors import DataError
-from fedauc.data.loading import count_member_rows, list_member_files
+from fedauc.data.partitions.loading import count_member_rows, list_member_files
 from fedauc.data.synthetic.window.writing import (
     WINDOW_PRESETS,
     create_default_settings,

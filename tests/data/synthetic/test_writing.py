@@ -10,8 +10,13 @@ from sklearn.metrics import roc_auc_score
 from threadpoolctl import threadpool_limits
 
 from fedauc.data.errors import DataError
-from fedauc.data.loading import count_member_rows, list_member_files, load_member_rows, read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import (
+    count_member_rows,
+    list_member_files,
+    load_member_rows,
+    read_holdout,
+)
 from fedauc.data.synthetic.population import IDENTITY_CARDINALITIES, draw_population
 from fedauc.data.synthetic.writing import MANIFEST_NAME, SyntheticSettings, write_consortium
 

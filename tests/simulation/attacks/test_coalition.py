@@ -5,7 +5,7 @@ from fedauc.masking.codec import UpdateCodec
 from fedauc.simulation.attacks.coalition import ATTACKS, validate_attack_names
 from fedauc.simulation.attacks.interface import Attack, AttackError
 from fedauc.simulation.attacks.unmasked_payload import decode_update
-from fedauc.training.payload import MalformedUpdateError
+from fedauc.training.contract.payload import MalformedUpdateError
 from tests.screening.support import SmallConsortium
 from tests.simulation.attacks.support import Member
 

@@ -1,14 +1,14 @@
 import numpy as np
 import pytest
 
-from fedauc.data.rows import MemberRows
-from fedauc.data.spec import LOOKUP_INPUT_UNIT
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
 from fedauc.screening.margin import MARGINS
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.simulation.attacks.interface import AttackError, HostileMember
 from fedauc.simulation.attacks.merchants import FalseMerchant, HiddenMerchant
+from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.settings import TrainingSettings
 from testing.hostile_members import LoadedHonestSample, create_hostile_factory
 from testing.in_process import Consortium, run_rounds
 from tests.training.support import create_consortium

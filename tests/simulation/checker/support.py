@@ -7,11 +7,11 @@ from dataclasses import dataclass
 import msgspec
 
 from fedauc.protocol.member_messages import Update
-from fedauc.rounds.records import VersionCommitted, decode_record, encode_record
+from fedauc.rounds.state.records import VersionCommitted, decode_record, encode_record
 from fedauc.simulation.checker.events import ModelReceived, VersionObserved
 from fedauc.simulation.checker.history import check_history
+from fedauc.simulation.members.simulated_member import create_conflicting_update
 from fedauc.simulation.recording import RecordedSession, Recorder
-from fedauc.simulation.simulated_member import create_conflicting_update
 from tests.rounds.harness import System
 from tests.rounds.test_job_outcomes import set_ceilings
 

@@ -9,14 +9,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.protocol.operator_messages import ManualPromotion
 from fedauc.protocol.promoted_model import encode_stored_model
-from fedauc.rounds.records import VersionPromoted, encode_record
+from fedauc.rounds.state.records import VersionPromoted, encode_record
 from fedauc.simulation.checker.events import ModelFileWritten, ModelReceived
 from fedauc.simulation.recording import RecordedSession, Recorder, summarize_model
-from fedauc.training.holdout_chunks import Part, encode_holdout_chunks
-from fedauc.training.increments import Increment
+from fedauc.training.contract.increments import Increment
+from fedauc.training.holdout.chunks import Part, encode_holdout_chunks
 from fedauc.trees.ensemble import decode_ensemble, encode_ensemble
 from tests.rounds.harness import System
 from tests.simulation.checker.support import History

@@ -4,7 +4,7 @@ import zlib
 import pytest
 
 from fedauc.protocol.operator_messages import ManualPromotion, Promotion
-from fedauc.rounds.records import VersionPromoted, encode_record
+from fedauc.rounds.state.records import VersionPromoted, encode_record
 from fedauc.simulation.checker.events import ModelFileInspected, ModelFileWritten, PromotionObserved
 from tests.simulation.checker.support import record_history
 

@@ -7,9 +7,9 @@ import pytest
 
 from fedauc.simulation.checker.history import check_history
 from fedauc.simulation.recording import RecordedSession, Recorder
-from fedauc.training.interface import Validation
-from fedauc.training.local import MemberTrainer
-from fedauc.training.participation import Participation
+from fedauc.training.contract.interface import Validation
+from fedauc.training.leader.participation import Participation
+from fedauc.training.member.local import MemberTrainer
 from tests.rounds.harness import System
 from tests.rounds.test_job_outcomes import set_ceilings
 from tests.simulation.checker.support import ROW_COUNTS, record_history
@@ -78,7 +78,7 @@ def test_only_a_minor_term_may_be_left_out_alone(monkeypatch, fraud_row_count, i
 @pytest.mark.parametrize("ratio", [9, 1000])
 def test_dominated_sum_of_a_prompt_round_must_stay_closed(monkeypatch, ratio):
     """Member 5 misses version 2."""
-    monkeypatch.setattr("fedauc.training.participation.DOMINANCE_RATIO", ratio)
+    monkeypatch.setattr("fedauc.training.leader.participation.DOMINANCE_RATIO", ratio)
     history = record_history([(400, 100), *[(2, 100)] * 4, (300, 100)], sum_noise=0.0)
     expected = "coefficients: version 2 opens a sum that one member dominates"
     assert (expected in history.list_violations()) == (ratio > 9)

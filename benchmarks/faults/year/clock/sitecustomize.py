@@ -32,8 +32,8 @@ class _Datetime(datetime.datetime):
 
 _OVERRIDES: dict[str, dict[str, Any]] = {
     "fedauc.member.renewal": {"CHECK_INTERVAL_SECONDS": 0.2, "REQUEST_INTERVAL_SECONDS": 0.2},
-    "fedauc.coordinator.contacts": {"REFRESH_SECONDS": 0.2},
-    "fedauc.coordinator.erasure": {"MAX_RETENTION_INTERVAL_SECONDS": 1.0},
+    "fedauc.coordinator.monitoring.contacts": {"REFRESH_SECONDS": 0.2},
+    "fedauc.coordinator.api.erasure": {"MAX_RETENTION_INTERVAL_SECONDS": 1.0},
     "fedauc.coordinator.replica": {"SUMMARY_CACHE_SIZE": 8},
 }
 

@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from fedauc.client.event_loop import DaemonResolverLoop
+from fedauc.client.operator.event_loop import DaemonResolverLoop
 from fedauc.client.reconfiguration.survey import Survey
 from fedauc.deployment import replica_changes
 from fedauc.deployment.authority_directory import load_authority, load_authority_config
@@ -18,7 +18,12 @@ from fedauc.deployment.config import OperatorConfig
 from fedauc.deployment.roster import load_roster
 from fedauc.pki.authority_signatures import sign_delegation
 from fedauc.protocol.generation_messages import CheckArchive
-from fedauc.replication.generation import MAX_VOTER_COUNT, Generation, GenerationError, Voter
+from fedauc.replication.contract.generation import (
+    MAX_VOTER_COUNT,
+    Generation,
+    GenerationError,
+    Voter,
+)
 
 
 @dataclass

@@ -6,9 +6,9 @@ from fedauc.client.reconfiguration.change import Change, format_ids
 from fedauc.deployment.archive_store import ArchiveStore, ArchiveStoreError
 from fedauc.pki.authority_signatures import sign_generation
 from fedauc.protocol.generation_messages import PrepareGeneration
-from fedauc.replication.archive import ArchiveEnd, archive_generation, read_archive_end
-from fedauc.replication.generation import GenerationError
-from fedauc.replication.planning import ForcedPlan, plan_forced_generation
+from fedauc.replication.contract.archive import ArchiveEnd, archive_generation, read_archive_end
+from fedauc.replication.contract.generation import GenerationError
+from fedauc.replication.generations.planning import ForcedPlan, plan_forced_generation
 
 
 class ForcedChange(Change):

@@ -8,8 +8,8 @@ from fedauc.client.reconfiguration.survey import POLL_SECONDS
 from fedauc.errors import FedaucError
 from fedauc.pki.authority_signatures import sign_generation
 from fedauc.protocol.generation_messages import PrepareGeneration, ProposeGeneration, ReplicaReport
-from fedauc.replication.generation import Generation, GenerationError, Voter
-from fedauc.replication.planning import plan_generation
+from fedauc.replication.contract.generation import Generation, GenerationError, Voter
+from fedauc.replication.generations.planning import plan_generation
 
 CATCH_UP_PASS_COUNT = 3  # Each pass copies what was committed during the previous one.
 FIRST_QUORUM_SIZES = {1: 1, 2: 2, 3: 3, 4: 3, 5: 4}  # By voter count. All start as `recovering`.

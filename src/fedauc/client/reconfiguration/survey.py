@@ -8,8 +8,8 @@ from typing import Self
 
 from msgspec.structs import replace
 
-from fedauc.client.connection import UnavailableError
-from fedauc.client.generation_connection import GenerationConnection
+from fedauc.client.operator.connection import UnavailableError
+from fedauc.client.operator.generation_connection import GenerationConnection
 from fedauc.deployment.config import OperatorConfig, ReplicaAddress
 from fedauc.errors import FedaucError
 from fedauc.protocol.generation_messages import (
@@ -18,8 +18,8 @@ from fedauc.protocol.generation_messages import (
     PrepareGeneration,
     ReplicaReport,
 )
-from fedauc.replication.generation import Voter
-from fedauc.replication.interface import DirectoryReport
+from fedauc.replication.contract.generation import Voter
+from fedauc.replication.contract.interface import DirectoryReport
 
 POLL_SECONDS = 0.1
 

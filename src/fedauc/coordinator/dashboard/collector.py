@@ -24,7 +24,7 @@ from fedauc.coordinator.dashboard.view import (
     list_promoted_versions,
     select_versions,
 )
-from fedauc.coordinator.peers import Peers
+from fedauc.coordinator.peers.connections import Peers
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.job_report import JobReport
@@ -36,7 +36,7 @@ from fedauc.protocol.operator_messages import (
     ReplicaStatus,
     VersionSummary,
 )
-from fedauc.replication.interface import EntryUnavailableError
+from fedauc.replication.contract.interface import EntryUnavailableError
 from fedauc.timeouts import TIMEOUTS
 
 MAX_CACHED_SUMMARY_COUNT = 3 * MAX_POINT_COUNT

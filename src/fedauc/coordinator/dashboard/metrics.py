@@ -12,7 +12,7 @@ from fedauc.coordinator.dashboard.view import count_excluded_members
 from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.job_report import JobReport, MemberStatus
 from fedauc.protocol.operator_messages import JobStateName, ReplicaStatus, VersionSummary
-from fedauc.replication.generation import Generation
+from fedauc.replication.contract.generation import Generation
 
 Gauge = tuple[str, str, float]  # The name without its prefix, the description and the value.
 Sample = tuple[str, str, float, dict[str, str]]  # With the labels.

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from fedauc.coordinator.peers import Peers, Topic
+from fedauc.coordinator.peers.connections import Peers, Topic
 from fedauc.protocol.operator_messages import JobStatus, ModelSummary, ReplicaStatus
 from fedauc.timeouts import TIMEOUTS
 

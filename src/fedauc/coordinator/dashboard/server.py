@@ -25,8 +25,8 @@ from prometheus_client import CONTENT_TYPE_LATEST
 from fedauc.coordinator.dashboard.collector import Collector, Source
 from fedauc.coordinator.dashboard.metrics import ModelMetrics, ReplicaMetrics
 from fedauc.coordinator.dashboard.page import render_page
-from fedauc.coordinator.loop_thread import run_in_loop_thread
-from fedauc.coordinator.peers import Peers
+from fedauc.coordinator.peers.connections import Peers
+from fedauc.coordinator.peers.loop_thread import run_in_loop_thread
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.errors import FedaucError
 from fedauc.timeouts import TIMEOUTS

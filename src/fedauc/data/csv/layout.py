@@ -11,8 +11,8 @@ from typing import NamedTuple
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.csv.text import find_invalid_byte, open_text
 from fedauc.data.errors import DataError
-from fedauc.data.spec import normalize_column_name
-from fedauc.data.spellings import MISSING_SPELLINGS
+from fedauc.data.features.spec import normalize_column_name
+from fedauc.data.features.spellings import MISSING_SPELLINGS
 from fedauc.data.storage.base import SourceFile
 
 DELIMITERS = ",;\t|"

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.csv
 from numpy.typing import NDArray
 
-from fedauc.data.batch import UNPARSED_COLUMN
+from fedauc.data.batches.batch import UNPARSED_COLUMN
 from fedauc.data.csv.chunks import Chunk, list_blank_bytes, read_chunks
 from fedauc.data.csv.layout import CsvLayout
 from fedauc.data.csv.quoting import Rows

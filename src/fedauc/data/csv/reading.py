@@ -6,11 +6,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fedauc.data.batch import AMBIGUOUS_NUMBER, UNPARSED_COLUMN, Batch, DecimalMark
+from fedauc.data.batches.batch import AMBIGUOUS_NUMBER, UNPARSED_COLUMN, Batch, DecimalMark
+from fedauc.data.batches.selection import Selection
 from fedauc.data.csv.layout import CsvLayout
 from fedauc.data.csv.parsing import CsvParser
-from fedauc.data.selection import Selection
-from fedauc.data.spellings import MISSING_SPELLINGS
+from fedauc.data.features.spellings import MISSING_SPELLINGS
 
 MAX_THREAD_COUNT = 8
 _SAMPLE_CHUNK_BYTES = 1 << 16

@@ -9,8 +9,8 @@ import pyarrow as pa
 
 from fedauc.data.csv.settings import CsvSettings
 from fedauc.data.errors import DataError
-from fedauc.data.sources import open_stream
 from fedauc.data.storage.base import SourceFile
+from fedauc.data.storage.sources import open_stream
 
 NOT_UTF8_REASON = (
     'the text is not UTF-8; export as CSV UTF-8, or set csv.encoding, such as "windows-1252"'

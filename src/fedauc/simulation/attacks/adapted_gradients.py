@@ -13,7 +13,7 @@ from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import FloatArray, split_matrices
 from fedauc.simulation.attacks.interface import Attack, AttackError, HostileMember
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import LocalUpdate
+from fedauc.training.contract.payload import LocalUpdate
 
 TARGET_INPUT_COUNT = 4
 TARGET_FRACTION = 0.125

@@ -5,7 +5,7 @@ Gradients and scores are computed honestly from the changed rows, so their norms
 
 import numpy as np
 
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.simulation.attacks.interface import Attack
 
 

@@ -8,7 +8,7 @@ import numpy as np
 from fedauc.algorithms.scores import SCORE_LIMIT, dequantize_scores, quantize_scores
 from fedauc.simulation.attacks.interface import AnyStageAttack, Attack
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import MAX_GRADIENT_VALUE, LocalUpdate
+from fedauc.training.contract.payload import MAX_GRADIENT_VALUE, LocalUpdate
 
 
 class CommonShift(AnyStageAttack):

@@ -10,9 +10,9 @@ from fedauc.algorithms.model import FloatArray, Jacobian, Model
 from fedauc.algorithms.sampling import select_window
 from fedauc.algorithms.score_shift import find_shift_direction
 from fedauc.algorithms.scores import interpolate_table
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.screening.leader import WHITENING_DAMPING
-from fedauc.training.broadcast import Broadcast
+from fedauc.training.contract.broadcast import Broadcast
 
 POOLED_ROW_COUNT = 2048  # Per class and version.
 

@@ -13,7 +13,7 @@ from fedauc.screening.cohort import compute_mass_ratios
 from fedauc.simulation.attacks.counts import resample_codes
 from fedauc.simulation.attacks.interface import AnyStageAttack, Attack
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import LocalUpdate
+from fedauc.training.contract.payload import LocalUpdate
 
 ALERT_QUANTILE = 0.997  # Of the pooled legitimate scores, which are too few for a higher one.
 SMALL_BATCH_SIZES = 1, 2, 4, 8  # Each is in another size class of the masking plan.

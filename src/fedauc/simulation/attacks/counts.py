@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedauc.masking.codec import UpdateCodec
 from fedauc.simulation.attacks.interface import AnyStageAttack, HostileMember
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import MAX_BATCH_ROWS, LocalUpdate
+from fedauc.training.contract.payload import MAX_BATCH_ROWS, LocalUpdate
 
 MAX_ROW_COUNT = 2**32 - 1
 

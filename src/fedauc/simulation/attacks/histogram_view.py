@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray, Model
 from fedauc.simulation.attacks.knowledge import BATCH_ROWS, HonestSample, RoundView
-from fedauc.training.boosting.broadcast import split_broadcast
-from fedauc.training.boosting.scoring import IncrementalScores
+from fedauc.training.contract.boosting_broadcast import split_broadcast
+from fedauc.training.contract.incremental_scores import IncrementalScores
 from fedauc.trees.request import RoundRequest, decode_request
 from fedauc.trees.sums import compute_mean_vector
 

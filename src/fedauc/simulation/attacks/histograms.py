@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedauc.simulation.attacks.histogram_view import HistogramView
 from fedauc.simulation.attacks.interface import AnyStageAttack
 from fedauc.simulation.attacks.knowledge import BATCH_ROWS, RoundView
-from fedauc.training.payload import LocalUpdate
+from fedauc.training.contract.payload import LocalUpdate
 
 MIN_TARGET_SHARE = 0.01  # Of a probe's mass. A smaller cell's sampling error is too small.
 

@@ -11,7 +11,7 @@ from fedauc.masking.leader import MAX_NOISY_PRODUCT
 from fedauc.masking.quantization import VECTOR_RMS
 from fedauc.simulation.attacks.interface import AnyStageAttack, Attack
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import LocalUpdate
+from fedauc.training.contract.payload import LocalUpdate
 
 MAX_ADMITTED_NORM = MAX_NOISY_PRODUCT / VECTOR_RMS / 5  # About 1 in 1,000 such updates fails.
 

@@ -9,13 +9,13 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.errors import FedaucError
 from fedauc.masking.codec import UpdateCodec
 from fedauc.protocol.member_messages import MemberMessage
 from fedauc.simulation.attacks.knowledge import HonestSample, RoundView
-from fedauc.training.interface import MemberPlan
-from fedauc.training.payload import LocalUpdate
+from fedauc.training.contract.interface import MemberPlan
+from fedauc.training.contract.payload import LocalUpdate
 
 
 class AttackError(FedaucError):

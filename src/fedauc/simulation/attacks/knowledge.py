@@ -21,14 +21,14 @@ from fedauc.algorithms.model import BLOCK_ROW_COUNT, FloatArray, Model
 from fedauc.algorithms.scores import interpolate_table
 from fedauc.algorithms.working_set import WorkingSet
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
-from fedauc.data.loading import count_member_rows, load_member_rows
-from fedauc.data.rows import MemberRows
-from fedauc.data.spec import FeatureSpec
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.features.spec import FeatureSpec
+from fedauc.data.partitions.loading import count_member_rows, load_member_rows
 from fedauc.simulation.attacks.coalition_rows import CoalitionRows
 from fedauc.simulation.ceilings import compute_row_ceilings
-from fedauc.training.broadcast import Broadcast, decode_broadcast
-from fedauc.training.interface import MemberPlan
-from fedauc.training.local import create_local_trainer
+from fedauc.training.contract.broadcast import Broadcast, decode_broadcast
+from fedauc.training.contract.interface import MemberPlan
+from fedauc.training.member.local import create_local_trainer
 
 SAMPLED_MEMBER_COUNT = 128  # Per class, drawn with replacement in proportion to their rows.
 SAMPLE_ROWS_PER_MEMBER = 256

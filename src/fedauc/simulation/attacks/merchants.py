@@ -7,11 +7,11 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.lookup import LOOKUP_SCALE, LookupModel
 from fedauc.algorithms.model import FloatArray
-from fedauc.data.rows import MemberRows
-from fedauc.data.spec import LOOKUP_INPUT_UNIT
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
 from fedauc.simulation.attacks.interface import Attack, AttackError, HostileMember
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import LocalUpdate
+from fedauc.training.contract.payload import LocalUpdate
 from fedauc.trees.columns import list_feature_inputs
 
 # Of the legitimate rows, in all targets of `LookupInjection`: five times the recall's alert rate.

@@ -5,7 +5,7 @@ import numpy as np
 from fedauc.simulation.attacks.counts import MAX_ROW_COUNT
 from fedauc.simulation.attacks.interface import AnyStageAttack
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import LocalUpdate
+from fedauc.training.contract.payload import LocalUpdate
 
 
 class CountInflation(AnyStageAttack):

@@ -6,7 +6,7 @@ An attack keeps the declared count of each class that it reports, and with it th
 import numpy as np
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.data.rows import MemberRows
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.simulation.attacks.interface import Attack
 
 

@@ -5,7 +5,7 @@ import numpy as np
 from fedauc.algorithms.scores import SCORE_LIMIT, dequantize_scores, quantize_scores
 from fedauc.simulation.attacks.interface import AnyStageAttack
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import MAX_BATCH_ROWS, LocalUpdate
+from fedauc.training.contract.payload import MAX_BATCH_ROWS, LocalUpdate
 
 
 class ScoreExtreme(AnyStageAttack):

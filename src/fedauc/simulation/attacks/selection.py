@@ -8,7 +8,7 @@ import numpy as np
 from fedauc.algorithms.working_set import get_basis_network
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import BATCH_ROWS, RoundView
-from fedauc.training.payload import LocalUpdate
+from fedauc.training.contract.payload import LocalUpdate
 
 
 def _add_to_sum(update: LocalUpdate, view: RoundView, offset: np.ndarray) -> None:

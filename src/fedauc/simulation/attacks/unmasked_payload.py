@@ -3,7 +3,7 @@
 import numpy as np
 from ml_dtypes import bfloat16
 
-from fedauc.training.payload import (
+from fedauc.training.contract.payload import (
     HEADER,
     MAX_GRADIENT_VALUE,
     LocalUpdate,

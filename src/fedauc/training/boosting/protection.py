@@ -16,15 +16,15 @@ from fedauc.masking.quantization import Vectors, quantize_vectors
 from fedauc.screening import scores
 from fedauc.screening.interface import RANDOM_VECTOR_COUNT
 from fedauc.screening.leader import create_boosting_state
-from fedauc.training.boosting.broadcast import BoostingBroadcast
-from fedauc.training.boosting.noise import HistogramNoise, count_useful_rows, create_noise
 from fedauc.training.boosting.vectors import create_histogram_vectors
-from fedauc.training.holdout_chunks import ClassRows
-from fedauc.training.interface import TrainingPlan
-from fedauc.training.participation import Participation
-from fedauc.training.planner import MAX_SCORE_QUANTILES, MAX_SUM_NORM_RATIO
-from fedauc.training.shared_scores import hide_scores
-from fedauc.training.sum_planner import PlannedSum, PlannerState, SumPlanner, SumRules
+from fedauc.training.contract.boosting_broadcast import BoostingBroadcast
+from fedauc.training.contract.histogram_noise import HistogramNoise, count_useful_rows, create_noise
+from fedauc.training.contract.interface import TrainingPlan
+from fedauc.training.holdout.chunks import ClassRows
+from fedauc.training.leader.participation import Participation
+from fedauc.training.leader.planner import MAX_SCORE_QUANTILES, MAX_SUM_NORM_RATIO
+from fedauc.training.leader.sum_planner import PlannedSum, PlannerState, SumPlanner, SumRules
+from fedauc.training.member.shared_scores import hide_scores
 from fedauc.trees.request import RoundRequest, decode_request, encode_request
 from fedauc.trees.rows import ScoredRows
 

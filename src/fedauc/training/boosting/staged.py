@@ -10,7 +10,7 @@ from fedauc.masking.summaries import Summaries
 from fedauc.training.boosting.schedule import create_schedule
 from fedauc.training.boosting.stages import Stages
 from fedauc.training.boosting.trainer import StageInputs, start_boosting
-from fedauc.training.interface import (
+from fedauc.training.contract.interface import (
     OpenedSum,
     PreparedVectors,
     ProposedModel,

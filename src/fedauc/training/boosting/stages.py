@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from fedauc.training.interface import TrainingError
-from fedauc.training.settings import (
+from fedauc.training.contract.interface import TrainingError
+from fedauc.training.contract.settings import (
     AUTOMATIC_BOOSTING_ROUND_LIMIT,
     MAX_BOOSTING_ROUNDS,
     TrainingSettings,

@@ -16,7 +16,6 @@ from fedauc.algorithms.comparison import compare_auc, compute_shares_below
 from fedauc.algorithms.model import Model
 from fedauc.masking.codec import MIN_GRADIENT_NORM
 from fedauc.masking.summaries import Summaries
-from fedauc.training.boosting.broadcast import BoostingBroadcast, decode_boosting_broadcast
 from fedauc.training.boosting.protection import (
     BoostingPlanner,
     BoostingProblem,
@@ -24,20 +23,21 @@ from fedauc.training.boosting.protection import (
     convert_planner_state,
 )
 from fedauc.training.boosting.schedule import BoostingSchedule
-from fedauc.training.boosting.scoring import (
+from fedauc.training.contract.boosting_broadcast import BoostingBroadcast, decode_boosting_broadcast
+from fedauc.training.contract.incremental_scores import (
     IncrementalScores,
     get_network_weights,
     join_increments,
     split_model,
 )
-from fedauc.training.increments import Increment, Increments, select_stored_increments
-from fedauc.training.interface import OpenedSum, Snapshot, TrainingPlan, Validation
-from fedauc.training.recall_guard import estimate_recalls, has_recall_loss
-from fedauc.training.reference import CoordinatorRows
-from fedauc.training.score_tables import ScoreTables
-from fedauc.training.sum_planner import PlannedSum, PlannerState, ScreenedSum
-from fedauc.training.trainer import FORMAT_VERSION, decode_trainer_state
-from fedauc.training.validation import MAX_SELECTED_RECALL_LOSS, REJECTED_AUC_LOSS
+from fedauc.training.contract.increments import Increment, Increments, select_stored_increments
+from fedauc.training.contract.interface import OpenedSum, Snapshot, TrainingPlan, Validation
+from fedauc.training.leader.recall_guard import estimate_recalls, has_recall_loss
+from fedauc.training.leader.reference import CoordinatorRows
+from fedauc.training.leader.score_tables import ScoreTables
+from fedauc.training.leader.sum_planner import PlannedSum, PlannerState, ScreenedSum
+from fedauc.training.leader.trainer import FORMAT_VERSION, decode_trainer_state
+from fedauc.training.leader.validation import MAX_SELECTED_RECALL_LOSS, REJECTED_AUC_LOSS
 from fedauc.trees.columns import list_plain_inputs
 from fedauc.trees.ensemble import Ensemble, encode_ensemble
 from fedauc.trees.grower import apply_sums, plan_round, start_growth

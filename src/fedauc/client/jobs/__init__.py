@@ -1,0 +1,1 @@
+"""Turns a job's tables into a submission, and checks them."""

@@ -1,0 +1,48 @@
+"""Prepares a job as a submission would, without sending anything."""
+
+import msgspec
+
+from fedauc.algorithms.factory import create_spec_model
+from fedauc.client.jobs.baseline import score_baseline
+from fedauc.client.jobs.submission import check_chunk_count, read_job_table, resolve_warm_start
+from fedauc.client.model_file import TrainedModel
+from fedauc.data.features.spec import FeatureSpec
+from fedauc.protocol.data_report import DataFinding
+from fedauc.protocol.job import JobFileError, JobSpec
+from fedauc.protocol.stored_model import create_member_spec
+from fedauc.training.holdout.parts import encode_table
+
+
+class JobCheck(msgspec.Struct, frozen=True, kw_only=True):
+    feature_spec: FeatureSpec  # As members and model files would get it.
+    row_counts: tuple[int, int]  # Of the held-out table: fraud, legitimate.
+    parent_version: int | None
+    promoted_version: int | None
+    findings: list[DataFinding]  # Of the held-out table.
+    comparison_error: str  # Why the job could not be compared with the promoted version.
+    has_fault: bool  # Whether the previous two already rule out a promotion.
+
+
+def check_job(
+    spec: JobSpec, parent: TrainedModel | None = None, promoted: TrainedModel | None = None
+) -> JobCheck:
+    if parent is None and isinstance(spec.warm_start_version, int):
+        raise JobFileError(
+            f"warm_start_version={spec.warm_start_version} needs the cluster; pass --operator"
+        )
+    holdout, parent, split_findings = read_job_table(spec, parent, promoted)
+    check_chunk_count(spec, holdout)
+    encode_table(holdout, spec.reference_fraction)  # Checks the report and the reference rows.
+    if not (settings := resolve_warm_start(spec, parent).model).module:
+        create_spec_model(settings, holdout.spec)  # Checks the parameter count.
+    scored = score_baseline(spec, promoted, holdout) if promoted else None
+    findings, error = (scored.findings, scored.baseline.error) if scored else ([], "")
+    return JobCheck(
+        feature_spec=create_member_spec(holdout.spec),
+        row_counts=(int(holdout.labels.sum()), int((~holdout.labels).sum())),
+        parent_version=parent.version if parent else None,
+        promoted_version=promoted.version if promoted else None,
+        findings=split_findings + findings,
+        comparison_error=error,
+        has_fault=bool(error) or any(finding.is_fault for finding in findings),
+    )

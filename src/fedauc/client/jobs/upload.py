@@ -1,0 +1,196 @@
+"""One submission of a job, as a pipeline. Each stage starts as soon as its input exists:
+
+    spec and split     -> members read their files; the promoted model scores the report rows
+    each chunk         -> its upload, unless the leader has it
+    reference chunks   -> the leader computes the initial snapshot
+
+Only the final `SubmitJob` creates the job. Its answer names the chunks that a new leader lacks.
+`StageJob` takes its place if the job is to start later.
+"""
+
+import asyncio
+import uuid
+from collections.abc import Awaitable, Callable
+from functools import partial
+from types import NoneType
+from typing import Any
+
+import msgspec
+
+from fedauc.client.jobs.baseline import ScoredBaseline, score_baseline
+from fedauc.client.jobs.counted_values import select_value_model
+from fedauc.client.jobs.holdout_checks import refuse_inverted_labels
+from fedauc.client.jobs.submission import (
+    compute_staging_digest,
+    create_request,
+    may_have_renamed_directory,
+    read_directory_times,
+    read_file_versions,
+    read_job_table,
+    resolve_model,
+)
+from fedauc.client.jobs.upload_window import UploadWindow
+from fedauc.client.model_file import TrainedModel
+from fedauc.data.features.spec import FeatureSpec
+from fedauc.data.holdout.parts import SplitHoldout, extend_report_filter
+from fedauc.errors import FedaucError
+from fedauc.protocol import operator_messages as api
+from fedauc.protocol.job import JobSpec
+
+
+class JobUpload:
+    def __init__(
+        self,
+        call_leader: Callable[[api.OperatorRequest, Any], Awaitable[Any]],
+        window: UploadWindow,
+        spec: JobSpec,
+        parent: TrainedModel | None,
+        promoted: TrainedModel | None,
+        enrollment: asyncio.Future[None],
+    ) -> None:
+        """`enrollment` publishes the roster, which the job's announcement needs."""
+        self._call_leader, self._window = call_leader, window
+        self._spec, self._parent, self._promoted = spec, parent, promoted
+        self._attempt_id = uuid.uuid4().hex
+        self._enrollment, self._tasks = enrollment, list[asyncio.Future[Any]]([enrollment])
+        self._has_ended = False
+        self._chunks: dict[bytes, bytes] = {}  # By digest.
+        self._stored_digests: set[bytes] = set()
+        self._feature_spec: FeatureSpec  # With the complete report filter, which no chunk needs.
+
+    async def submit_job(self, request_id: str) -> api.Job:
+        submission = await self._send_request(request_id, lambda request: request)
+        assert submission.job is not None
+        return submission.job
+
+    async def stage_job(self) -> api.StagedJob:
+        def wrap_request(request: api.SubmitJob) -> api.StageJob:
+            return api.StageJob(request, compute_staging_digest(self._spec, request.table_digests))
+
+        submission = await self._send_request(self._attempt_id, wrap_request)
+        assert submission.staged_job is not None
+        return submission.staged_job
+
+    async def _send_request(
+        self, request_id: str, wrap_request: Callable[[api.SubmitJob], api.OperatorRequest]
+    ) -> api.Submission:
+        try:
+            request = wrap_request(await self._prepare_request(request_id))
+            while True:
+                await asyncio.gather(*self._tasks)
+                submission: api.Submission = await self._call_leader(request, api.Submission)
+                if not submission.missing_chunks:
+                    return submission
+                for digest in submission.missing_chunks:
+                    self._start_task(self._upload_chunk, self._chunks[digest])
+        finally:
+            self._has_ended = True
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def _prepare_request(self, request_id: str) -> api.SubmitJob:
+        spec, loop = self._spec, asyncio.get_running_loop()
+        on_chunk, on_reference = (
+            partial(loop.call_soon_threadsafe, self._start_task, function)
+            for function in (self._store_chunk, self._request_snapshot)
+        )
+        self._tasks.append(size_task := asyncio.ensure_future(self._fetch_model_size()))
+        file_versions = await asyncio.to_thread(read_file_versions, spec)
+        directory_times = await asyncio.to_thread(read_directory_times, spec)
+        holdout, parent, split_findings = await asyncio.to_thread(
+            read_job_table, spec, self._parent, self._promoted
+        )
+        member_count, fraud_ceiling = await size_task
+        holdout = await asyncio.to_thread(self._adapt_table, holdout, parent, fraud_ceiling)
+        resolved = resolve_model(spec, parent, holdout.spec, fraud_ceiling)
+        arguments = spec, request_id, holdout, parent, fraud_ceiling, on_chunk, on_reference
+        _, request, scored = await asyncio.gather(
+            self._complete_feature_spec(resolved, holdout, member_count),
+            asyncio.to_thread(create_request, *arguments),
+            self._score_baseline(holdout),
+        )
+        # The table digests come from a second read of the files.
+        if changes := file_versions ^ await asyncio.to_thread(read_file_versions, spec):
+            raise _create_change_error(max(changes)[0])
+        if await asyncio.to_thread(may_have_renamed_directory, spec, directory_times):
+            await asyncio.to_thread(self._confirm_request, request, fraud_ceiling)
+        return msgspec.structs.replace(
+            request,
+            feature_spec=self._feature_spec,
+            attempt_id=self._attempt_id,
+            baseline=scored.baseline if scored else None,
+            table_findings=split_findings + (scored.findings if scored else []),
+        )
+
+    async def _fetch_model_size(self) -> tuple[int, int]:
+        """Return the member count and the fraud ceiling. Also fetch the stored chunks' digests."""
+        await self._enrollment
+        models, self._stored_digests = await asyncio.gather(
+            self._call_leader(api.ListModels(), list[api.ModelSummary]),
+            self._call_leader(api.ListChunks(self._spec.model_name), set[bytes]),
+        )
+        for model in models:
+            if model.name == self._spec.model_name:
+                return model.member_count, model.fraud_ceiling
+        return 0, 0  # The leader refuses the job.
+
+    def _adapt_table(
+        self, holdout: SplitHoldout, parent: TrainedModel | None, fraud_ceiling: int
+    ) -> SplitHoldout:
+        is_fixed = parent or self._spec.features.spec
+        return holdout if is_fixed else select_value_model(self._spec, holdout, fraud_ceiling)
+
+    def _confirm_request(self, request: api.SubmitJob, fraud_ceiling: int) -> None:
+        """Read the tables again, because a directory may have been replaced and restored."""
+        holdout, parent, _ = read_job_table(self._spec, self._parent, self._promoted)
+        holdout = self._adapt_table(holdout, parent, fraud_ceiling)
+        repeated = create_request(self._spec, request.request_id, holdout, parent)
+        first, second = ((item.chunk_digests, item.table_digests) for item in (request, repeated))
+        if first != second:
+            raise _create_change_error(f"a directory above {self._spec.holdout}")
+
+    def _start_task(self, function: Callable[..., Awaitable[None]], *arguments: object) -> None:
+        if not self._has_ended:  # A thread may outlive a failed submission.
+            self._tasks.append(asyncio.ensure_future(function(*arguments)))
+
+    async def _complete_feature_spec(
+        self, spec: JobSpec, holdout: SplitHoldout, member_count: int
+    ) -> None:
+        holdout = await asyncio.to_thread(extend_report_filter, holdout, member_count)
+        self._feature_spec = holdout.spec
+        self._start_task(self._announce_job, spec)
+
+    async def _announce_job(self, spec: JobSpec) -> None:
+        feature_spec = msgspec.structs.replace(self._feature_spec, split=None)
+        request = api.AnnounceJob(self._attempt_id, spec, feature_spec)
+        await self._call_leader(request, NoneType)
+
+    async def _request_snapshot(self, request: api.SubmitJob) -> None:
+        await self._call_leader(api.PrepareJob(request), NoneType)
+
+    async def _score_baseline(self, holdout: SplitHoldout) -> ScoredBaseline | None:
+        if self._promoted is None:
+            return None
+        scored = await asyncio.to_thread(score_baseline, self._spec, self._promoted, holdout)
+        if self._spec.promote:
+            refuse_inverted_labels(str(self._spec.holdout), scored.findings)
+        for digest, data in scored.chunks.items():
+            self._start_task(self._store_chunk, digest, data)
+        return scored
+
+    async def _store_chunk(self, digest: bytes, data: bytes) -> None:
+        self._chunks[digest] = data
+        if digest not in self._stored_digests:
+            await self._upload_chunk(data)
+
+    async def _upload_chunk(self, data: bytes) -> None:
+        async with self._window.reserve_bytes(len(data)):
+            await self._call_leader(api.PutChunk(data, self._spec.model_name), NoneType)
+
+
+def _create_change_error(path: object) -> FedaucError:
+    return FedaucError(
+        f"{path} changed during the submission, so no job was started; "
+        "submit again when the export has finished"
+    )

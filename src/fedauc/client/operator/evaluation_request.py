@@ -1,0 +1,52 @@
+"""Checks the options of an evaluation at the members against the version's features."""
+
+from collections.abc import Sequence
+
+from fedauc.arguments import list_names
+from fedauc.client.operator.connection import RequestError
+from fedauc.data.features.spec import (
+    CategoricalFeature,
+    FeatureSpec,
+    NumericFeature,
+    normalize_column_name,
+)
+from fedauc.data.features.value_matching import KeyRules, ValueMatcher
+from fedauc.evaluation.layout import MAX_SEGMENT_COUNT, EvaluationSettings
+
+DEFAULT_WEIGHT_COLUMN = "amount"
+
+
+def create_evaluation_settings(
+    version: int,
+    spec: FeatureSpec,
+    by: str | None,
+    values: Sequence[str],
+    weight_column: str | None,
+) -> EvaluationSettings:
+    """`values` default to the categories that the model lists for the column `by`."""
+    features = {normalize_column_name(feature.column): feature for feature in spec.features}
+    values = [str(value) for value in list_names(values)]
+    if values and not by:
+        raise RequestError("segment values need the column `by`")
+    if by and (feature := features.get(normalize_column_name(by))):
+        by = feature.column
+        if isinstance(feature, CategoricalFeature) and not values:
+            listed = [*feature.categories, *feature.lookup_values]
+            values = [value for value in listed if value and isinstance(value, str)]
+    if by and not 1 <= len(values) <= MAX_SEGMENT_COUNT:
+        raise RequestError(
+            f"column {by!r} needs 1 to {MAX_SEGMENT_COUNT} segment values, but has {len(values)}; "
+            "list them with --value"
+        )
+    matcher = ValueMatcher(values, 0, KeyRules())
+    if len({matcher.hash_text(value) for value in values}) < len(values):
+        raise RequestError(f"two segment values of column {by!r} are spellings of one value")
+    feature = features.get(normalize_column_name(weight_column or DEFAULT_WEIGHT_COLUMN))
+    if isinstance(feature, NumericFeature) or (feature and weight_column):
+        weight_column = feature.column
+    return EvaluationSettings(
+        version=version,
+        segment_column=by or None,
+        segment_values=tuple(values),
+        weight_column=weight_column or None,
+    )

@@ -1,0 +1,85 @@
+"""Reads the columns that only an evaluation uses: segments, weights and a bank's own scores."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.data.batches.batch import Batch
+from fedauc.data.errors import DataError
+from fedauc.data.splitting.row_hashes import Mask
+
+MAX_SEGMENT_COUNT = 1000
+
+Numbers = NDArray[np.float64]
+
+
+class EvaluatedColumns:
+    """Collects one value per labelled row for each column that is named."""
+
+    def __init__(
+        self,
+        segment_column: str | None = None,
+        weight_column: str | None = None,
+        score_column: str | None = None,
+    ) -> None:
+        self.segment_column, self.weight_column = segment_column, weight_column
+        self.score_column = score_column
+        self._segment_indexes: dict[str, int] = {}
+        self._segments: list[NDArray[np.intp]] = [np.empty(0, np.intp)]
+        self._weights: list[Numbers] = [np.empty(0)]
+        self._scores: list[Numbers] = [np.empty(0)]
+
+    def list_names(self) -> list[str]:
+        return list(filter(None, [self.segment_column, self.weight_column, self.score_column]))
+
+    def add_batch(self, batch: Batch, labels: Mask) -> None:
+        if column := self.segment_column:
+            self._segments.append(self._read_segments(batch, column))
+        if column := self.weight_column:
+            weights = _read_numbers(batch, column)
+            weights[np.isnan(weights) | ~labels] = 0
+            is_valid = np.isfinite(weights) & (weights >= 0)
+            _require_rows(batch, column, is_valid, "a fraud row's weight must be finite and >= 0")
+            self._weights.append(weights)
+        if column := self.score_column:
+            scores = _read_numbers(batch, column)
+            _require_rows(batch, column, np.isfinite(scores), "every row needs a finite score")
+            self._scores.append(scores)
+
+    def get_weights(self) -> Numbers | None:
+        """A legitimate row, and a row without a value, has the weight 0."""
+        return np.concatenate(self._weights) if self.weight_column else None
+
+    def get_scores(self) -> Numbers:
+        return np.concatenate(self._scores)
+
+    def split_segments(self, is_kept: Mask) -> dict[str, NDArray[np.intp]]:
+        """Return the indexes of the kept rows by segment, from the largest segment."""
+        if not self.segment_column:
+            return {}
+        rows = np.flatnonzero(is_kept)
+        segments = np.concatenate(self._segments)[rows]
+        ends = np.bincount(segments, minlength=len(self._segment_indexes)).cumsum()
+        parts = np.split(rows[segments.argsort(kind="stable")], ends)
+        pairs = [pair for pair in zip(self._segment_indexes, parts, strict=False) if len(pair[1])]
+        return dict(sorted(pairs, key=lambda pair: (-len(pair[1]), pair[0])))
+
+    def _read_segments(self, batch: Batch, column: str) -> NDArray[np.intp]:
+        (texts, indexes), known = batch.read_categories(column), self._segment_indexes
+        used, inverse = np.unique(indexes, return_inverse=True)
+        segments = [known.setdefault(texts[index], len(known)) for index in used]
+        if len(known) > MAX_SEGMENT_COUNT:
+            reason = f"--by needs a column of at most {MAX_SEGMENT_COUNT:,} values"
+            raise DataError(reason, batch.path, column=column)
+        return np.array(segments, np.intp)[inverse]
+
+
+def _read_numbers(batch: Batch, column: str) -> Numbers:
+    numbers, is_invalid = batch.parse_numbers(column)
+    if is_invalid is not None:
+        raise batch.create_number_error(column, int(is_invalid.argmax()))
+    return numbers.astype(np.float64)
+
+
+def _require_rows(batch: Batch, column: str, is_valid: Mask, reason: str) -> None:
+    if not is_valid.all():
+        raise batch.create_cell_error(reason, column, int(is_valid.argmin()))

@@ -1,0 +1,106 @@
+"""Only the authority changes a replica's role, and only the keys that it names copy the log."""
+
+import asyncio
+from collections.abc import Callable
+
+import msgspec
+
+from fedauc.client.operator.generation_connection import GenerationConnection
+from fedauc.deployment.archive_store import ArchiveStore
+from fedauc.deployment.config import ReplicaConfig
+from fedauc.errors import FedaucError
+from fedauc.pki.generation_pin import format_key_digest
+from fedauc.pki.identity import Identity
+from fedauc.protocol import generation_messages as api
+from fedauc.replication.contract.generation import GenerationError, Voter
+from fedauc.replication.service import LogService
+from fedauc.transport.endpoints import Connection, RefusedError
+from fedauc.transport.link import Link
+
+_decode_request = msgspec.msgpack.Decoder(api.GenerationRequest).decode
+
+
+class GenerationApi:
+    def __init__(
+        self, config: ReplicaConfig, log: LogService, is_serving: Callable[[], bool]
+    ) -> None:
+        self._config, self._log, self._is_serving = config, log, is_serving
+        self._learner_key_digests: list[str] = []
+        self._calls: dict[Connection, asyncio.Task[None]] = {}
+
+    def close(self) -> None:
+        for task in self._calls.values():
+            task.cancel()
+
+    def handle_message(self, connection: Connection, data: bytes) -> None:
+        if connection in self._calls:
+            raise RefusedError("the previous request has no response yet")
+        self._calls[connection] = asyncio.create_task(
+            self._answer_request(connection, _decode_request(data))
+        )
+
+    async def _answer_request(self, connection: Connection, request: api.GenerationRequest) -> None:
+        try:
+            self._authorize_request(connection.identity, request)
+            result = await self._execute_request(request)
+            response = api.GenerationResponse(msgspec.msgpack.encode(result))
+        except (FedaucError, OSError) as error:
+            response = api.GenerationResponse(error=str(error))
+        finally:
+            del self._calls[connection]
+        connection.send(msgspec.msgpack.encode(response))
+
+    def _authorize_request(self, identity: Identity, request: api.GenerationRequest) -> None:
+        credentials = self._config.credentials
+        if isinstance(request, api.FetchEntries):
+            is_voter = credentials.pin.generation and not credentials.pin.describe_refusal(identity)
+            is_learner = format_key_digest(identity) in self._learner_key_digests
+            if identity.role != "replica" or not (is_voter or is_learner):
+                raise GenerationError(
+                    f"{identity.role} {identity.name} may copy the log only during "
+                    "`fedauc reconfigure`"
+                )
+        elif identity.role != "operator":
+            raise GenerationError(f"{identity.role} {identity.name!r} is not an operator")
+        elif isinstance(request, api.AuthorityRequest):
+            credentials.verify_delegation(identity, request.delegation)
+
+    async def _execute_request(self, request: api.GenerationRequest) -> object:
+        match request:
+            case api.FetchEntries():
+                return self._log.answer_fetch(request.request)
+            case api.CheckArchive():
+                return await asyncio.to_thread(self._check_archive, request)
+            case api.PrepareGeneration():
+                self._log.prepare_generation(request.parent, request.archive_url)
+                self._learner_key_digests = request.learner_key_digests
+            case api.ProposeGeneration():
+                self._log.propose_generation(request.generation)
+        conflicts = list(self._config.credentials.pin.conflicts.values())
+        return api.ReplicaReport(self._log.get_report(), self._is_serving(), conflicts)
+
+    def _check_archive(self, request: api.CheckArchive) -> str:
+        store, cluster_id = ArchiveStore(request.url), self._config.cluster_id
+        return store.initialize(cluster_id) if request.may_create else store.read_token(cluster_id)
+
+
+class LogFetcher:
+    """The client of `FetchEntries`. It keeps the connection to the most recent source."""
+
+    def __init__(self, config: ReplicaConfig, link: Link) -> None:
+        self._config, self._link = config, link
+        self._source: tuple[Voter, GenerationConnection] | None = None
+
+    def close(self) -> None:
+        if self._source:
+            self._source[1].close()
+
+    async def fetch_entries(self, voter: Voter, request: bytes) -> bytes:
+        if self._source is None or self._source[0] != voter:
+            self.close()
+            address = self._config.get_address(voter)
+            connection = GenerationConnection(
+                self._config, voter.replica_id, address, [voter.key_digest], self._link
+            )
+            self._source = voter, connection
+        return await self._source[1].call_replica(api.FetchEntries(request), bytes)

@@ -1,0 +1,1 @@
+"""A replica's connections to the other replicas, and its control port."""

@@ -1,0 +1,1 @@
+"""A replica's files beside its log, and the offline check of the log."""

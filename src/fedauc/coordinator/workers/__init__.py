@@ -1,0 +1,1 @@
+"""The worker processes and worker hosts, and a replica's connections to them."""

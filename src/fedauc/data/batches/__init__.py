@@ -1,0 +1,1 @@
+"""Consecutive rows of a table, in the form that every reader returns."""

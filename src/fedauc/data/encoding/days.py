@@ -1,0 +1,88 @@
+"""An instant has one calendar day, that of UTC, whichever type, format and time zone hold it.
+
+A timestamp without a zone has the day that it spells.
+"""
+
+import re
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from fedauc.data.batches.batch import Batch, convert_to_plain_type
+from fedauc.data.features.spec import normalize_column_name
+
+MISSING_DAY = 0
+
+_TIME_NAME = re.compile(r"time(stamp)?(_utc)?$|date$|(^|_)(ts|dt|at|epoch|booked|posted)$")
+_MUTABLE_TIME_NAME = re.compile(
+    r"updat|modif|export|extract|load|ingest|insert|etl|snapshot|label|last"
+)
+# `03/04/2026` has two readings, so it is not a date here.
+_DATE_PATTERNS = (
+    r"^\s*(?P<year>\d{4})[-/.](?P<month>\d\d?)[-/.](?P<day>\d\d?)(?:\D|$)",
+    r"^\s*(?P<day>\d\d?)\.(?P<month>\d\d?)\.(?P<year>\d{4})(?:\D|$)",
+    r"^\s*(?P<year>20\d\d)(?P<month>\d\d)(?P<day>\d\d)(?:\d{6})?(?:\D|$)",
+)
+_ZONED_TIME = (
+    r"[T ](?P<hour>\d\d?):(?P<minute>\d\d)(?::[\d.,]+)? ?"
+    r"(?P<zone_hours>[+-]\d\d):?(?P<zone_minutes>\d\d)?\s*$"
+)
+_UNIX_SECONDS_RANGE = 1e9, 4e9  # From 2001 to 2096.
+_SECONDS_PER_DAY = 86_400
+
+
+def is_named_as_time(column: str) -> bool:
+    return bool(_TIME_NAME.search(normalize_column_name(column)))
+
+
+def is_named_as_mutable(column: str) -> bool:
+    """Match `updated_at`, whose value may differ in a row's next export."""
+    return bool(_MUTABLE_TIME_NAME.search(normalize_column_name(column)))
+
+
+def read_days(batch: Batch, column: str) -> NDArray[np.int32]:
+    """Return each row's day since 1970, or `MISSING_DAY` if its cell is not a date."""
+    values = convert_to_plain_type(batch.get_column(column))
+    if isinstance(values, pa.DictionaryArray):
+        values = values.dictionary_decode()
+    try:
+        if isinstance(values, pa.TimestampArray):
+            return _count_days(values.cast(pa.timestamp(values.type.unit)))
+        if isinstance(values, pa.Date32Array | pa.Date64Array):
+            return _count_days(values)
+        texts = values.cast(pa.string())
+    except pa.ArrowException:  # The type has no text form.
+        return np.full(len(batch), MISSING_DAY, np.int32)
+    days = np.full(len(batch), MISSING_DAY, np.int32)
+    for pattern in _DATE_PATTERNS:
+        rows = np.flatnonzero(days == MISSING_DAY)
+        matches = pc.extract_regex(texts.take(rows), pattern)
+        fields = (pc.struct_field(matches, name) for name in ("year", "month", "day"))
+        dates = pc.binary_join_element_wise(*fields, "-")
+        days[rows] = _count_days(pc.strptime(dates, "%Y-%m-%d", "s", error_is_null=True))
+    days += _compute_zone_shifts(texts) * (days != MISSING_DAY)
+    if len(rows := np.flatnonzero(days == MISSING_DAY)):
+        numbers, (low, high) = batch.take_rows(rows).parse_numbers(column)[0], _UNIX_SECONDS_RANGE
+        for unit in (1, 1e3, 1e6, 1e9):
+            is_time = (low * unit <= numbers) & (numbers < high * unit)
+            days[rows[is_time]] = numbers[is_time] // (unit * _SECONDS_PER_DAY)
+    return days
+
+
+def _compute_zone_shifts(texts: pa.Array) -> NDArray[np.int32]:
+    """Return each text's day in UTC minus the day that it spells."""
+    shifts, matches = np.zeros(len(texts), np.int32), pc.extract_regex(texts, _ZONED_TIME)
+    hour, minute, zone_hours, zone_minutes = (
+        np.asarray(pc.utf8_lpad(field, 1, "0").cast(pa.float32()))
+        for field in matches.drop_null().flatten()
+    )
+    offsets = 60 * zone_hours + np.copysign(zone_minutes, zone_hours)
+    shifts[np.asarray(matches.is_valid())] = (60 * hour + minute - offsets) // (24 * 60)
+    return shifts
+
+
+def _count_days(times: pa.Array) -> NDArray[np.int32]:
+    days = times.cast(pa.date32(), safe=False).cast(pa.int32())
+    return np.asarray(days.fill_null(MISSING_DAY))

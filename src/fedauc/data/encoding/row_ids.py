@@ -1,0 +1,60 @@
+"""An ID has one hash, whichever file format and column type hold it.
+
+IDs are compared as text, with their letter case and leading zeros. Stored split rules depend on
+the hash, so it must not change.
+"""
+
+from uuid import UUID
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
+
+from fedauc.data.batches.batch import Batch, convert_to_plain_type
+from fedauc.data.errors import DataError
+from fedauc.data.features.spellings import JAVA_CODE, expand_java_code
+
+MISSING_ID_HASH = 0
+_MISSING_IDS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n", "-", "?")
+
+
+def hash_ids(batch: Batch, column: str) -> NDArray[np.uint64]:
+    """Return one hash per row, and `MISSING_ID_HASH` for a row without an ID.
+
+    `column` must not be in `Selection.number_columns`, which a CSV reader may round to floats.
+    """
+    texts = pc.utf8_trim_whitespace(_read_id_texts(batch, column)).fill_null("")
+    if pc.match_substring(texts, ".0").true_count:  # pandas writes `17.0` beside an empty cell.
+        texts = pc.replace_substring_regex(texts, r"^(-?\d+)\.0+$", r"\1")
+    cells = texts.cast(pa.binary()).to_numpy(zero_copy_only=False)
+    if pc.match_substring(texts, "E").true_count:  # Spark writes a double as `1.0082099E7`.
+        rows = np.flatnonzero(pc.match_substring_regex(texts, f"^(?:{JAVA_CODE})$"))
+        cells[rows] = [expand_java_code(cell.decode()).encode() for cell in cells[rows]]
+    hashes = np.fromiter(map(xxh3_64_intdigest, cells), np.uint64, len(cells))
+    hashes[np.asarray(pc.is_in(pc.ascii_lower(texts), pa.array(_MISSING_IDS)))] = MISSING_ID_HASH
+    return hashes
+
+
+def _read_id_texts(batch: Batch, column: str) -> pa.Array:
+    values = convert_to_plain_type(batch.get_column(column))
+    if isinstance(values, pa.DictionaryArray):
+        values = values.dictionary_decode()
+    if values.type == pa.binary(16):  # The storage type of a UUID.
+        return pa.array([cell and str(UUID(bytes=cell)) for cell in values.to_pylist()], "string")
+    if pa.types.is_floating(values.type):
+        numbers = values.to_numpy(zero_copy_only=False)
+        is_missing, limit = np.isnan(numbers), 2 ** (np.finfo(numbers.dtype).nmant + 1)
+        is_valid = is_missing | ((np.abs(numbers) < limit) & (numbers == np.round(numbers)))
+        if not is_valid.all():
+            reason = f"an ID of type {values.type} must be an integer below {limit:,}"
+            raise batch.create_cell_error(
+                f"{reason}; export IDs as integers or text", column, int(is_valid.argmin())
+            )
+        values = pa.array(numbers.astype(np.float64), mask=is_missing).cast(pa.int64())
+    try:
+        return values.cast(pa.string())
+    except pa.ArrowException as error:
+        reason = f"an ID must be an integer, a UUID or UTF-8 text, but the type is {values.type}"
+        raise DataError(reason, batch.path, column=column) from error

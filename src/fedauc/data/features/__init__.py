@@ -1,0 +1,1 @@
+"""The feature spec, and what it stores about columns, values and the split."""

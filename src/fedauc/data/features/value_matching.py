@@ -1,0 +1,175 @@
+"""Matches a cell to a value of a categorical feature.
+
+Invariant: a cell that is not exactly a listed text is matched only by the hash of its key, which
+`client/onnx/hashes.py` computes from the same character tables.
+
+A spec goes to every member, and a rare value may name a person. So a spec lists only frequent
+values, and the hash assigns all others to buckets. See journal/decisions/rare-values.md.
+
+Stored models depend on `ValueMatcher.hash_text`.
+"""
+
+import operator
+import re
+import unicodedata
+from collections.abc import Iterable, Sequence
+from functools import cache, cached_property, lru_cache
+from itertools import compress, repeat
+from typing import NamedTuple
+
+import mmh3
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.data.features.spellings import (
+    MISSING_SPELLINGS,
+    PLAIN_TEXT,
+    CategoryMatcher,
+    compute_key,
+    expand_java_code,
+    fold_text,
+    parse_code,
+)
+
+MAX_SHARP_S_COUNT = 4
+HASH_MODULUS = 2**31 - 1
+POSITION_FACTORS = tuple(mmh3.hash(str(index), signed=False) % HASH_MODULUS for index in range(256))
+MIN_VECTOR_LENGTH = 32  # Fewer texts do not repay the calls of NumPy.
+_SMALL_NUMBER = re.compile(r"-?0\.0000\d+", re.ASCII)
+
+# A listed text, or a digest: the lowest bits of a rare value's hash, after a leading 1. Only
+# releases 0.3 and 0.4 created digests, and warm starts inherit them.
+Value = str | int
+
+
+class KeyRules(NamedTuple):
+    """Both are true unless the feature descends from a release that lacked the rule."""
+
+    expands_java_codes: bool = True
+    folds_sharp_s: bool = True
+
+
+class ValueMatcher:
+    """Its indexes are those of `values`, followed by one per bucket."""
+
+    def __init__(self, values: Sequence[Value], bucket_count: int, rules: KeyRules) -> None:
+        self.values, self.bucket_count, self.rules = values, bucket_count, rules
+        self.indexes_by_text = {v: index for index, v in enumerate(values) if isinstance(v, str)}
+        self.indexes_by_digest = {v: index for index, v in enumerate(values) if isinstance(v, int)}
+        # In matching order: the longest digest wins.
+        moduli = {1 << digest.bit_length() >> 1 for digest in self.indexes_by_digest}
+        self.digest_moduli = sorted(moduli - {0}, reverse=True)
+
+    @cached_property
+    def indexes_by_hash(self) -> dict[int, int]:
+        """The spellings of the listed values. A missing value that is not listed maps to -1."""
+        keys = CategoryMatcher(self.values).indexes_by_key
+        # Python and pandas write a number below 0.0001 with an exponent.
+        texts = {repr(float(k)): index for k, index in keys.items() if _SMALL_NUMBER.fullmatch(k)}
+        texts = keys | self.indexes_by_text | texts
+        pairs = [(_hash_key(key), index) for key, index in keys.items()]
+        pairs += [(self.hash_text(text), index) for text, index in texts.items() if fold_text(text)]
+        pairs += [(_hash_key(key), -1) for key in MISSING_SPELLINGS]
+        return dict(reversed(pairs))
+
+    def hash_text(self, text: str) -> int:
+        return _hash_text(text, self.rules)
+
+    def parse_code(self, text: str) -> float:
+        """Return the integer that `text` spells, or NaN."""
+        return parse_code(_compute_hashed_key(text, self.rules))
+
+    def find_index(self, value: Value) -> int:
+        """Return -1 if `value` matches none of `values`, and has no bucket."""
+        if isinstance(value, int):
+            return self.indexes_by_digest.get(value, -1)
+        if (index := self.indexes_by_text.get(value)) is not None:
+            return index
+        text_hash = self.hash_text(value)
+        if (index := self.indexes_by_hash.get(text_hash)) is not None:
+            return index
+        for modulus in self.digest_moduli:
+            if (index := self.indexes_by_digest.get(modulus + text_hash % modulus)) is not None:
+                return index
+        return len(self.values) + text_hash % self.bucket_count if self.bucket_count else -1
+
+    def find_indexes(self, texts: list[str]) -> NDArray[np.intp]:
+        """Return `find_index` of each text, several times faster. Later matches have priority."""
+        if len(texts) < MIN_VECTOR_LENGTH:
+            return np.fromiter(map(self.find_index, texts), np.intp, len(texts))
+        hashes = self._hash_texts(texts)
+        indexes: Iterable[int] = repeat(-1)
+        if self.bucket_count:
+            indexes = (len(self.values) + hashes % self.bucket_count).tolist()
+        for modulus in reversed(self.digest_moduli):
+            digests = (modulus + text_hash % modulus for text_hash in hashes.tolist())
+            indexes = list(map(self.indexes_by_digest.get, digests, indexes))
+        indexes = map(self.indexes_by_hash.get, hashes.tolist(), indexes)
+        return np.fromiter(map(self.indexes_by_text.get, texts, indexes), np.intp, len(texts))
+
+    def _hash_texts(self, texts: list[str]) -> NDArray[np.int64]:
+        is_plain = list(map(bool, map(PLAIN_TEXT.fullmatch, texts)))
+        hashes, mask = np.empty(len(texts), np.int64), np.array(is_plain)
+        hashes[mask] = _hash_plain_texts(list(compress(texts, is_plain)))
+        hashes[~mask] = list(map(self.hash_text, compress(texts, (~mask).tolist())))
+        return hashes
+
+    def find_value(self, value: Value) -> Value | None:
+        index = self.find_index(value)
+        return self.values[index] if 0 <= index < len(self.values) else None
+
+    def is_listed(self, text: str) -> bool:
+        """Return whether `text` spells a value that the spec has as text."""
+        return (
+            text in self.indexes_by_text or self.indexes_by_hash.get(self.hash_text(text), -1) >= 0
+        )
+
+    def find_bucket(self, value: Value) -> int | None:
+        """A listed text keeps its bucket, so listing a text changes no score."""
+        if isinstance(value, int) or not self.bucket_count or fold_text(value) in MISSING_SPELLINGS:
+            return None
+        return self.hash_text(value) % self.bucket_count
+
+
+@cache
+def hash_character(character: str) -> int:
+    return mmh3.hash(character, signed=False)
+
+
+@lru_cache(maxsize=1 << 16)  # Each batch has most of the merchants again.
+def _hash_text(text: str, rules: KeyRules) -> int:
+    return _hash_key(_compute_hashed_key(text, rules))
+
+
+def _hash_key(key: str) -> int:
+    codes = map(hash_character, key)
+    return int(sum(map(operator.mul, codes, POSITION_FACTORS))) % HASH_MODULUS
+
+
+def _hash_plain_texts(texts: list[str]) -> NDArray[np.int64]:
+    """Return `_hash_key` of the lower case of each of `texts`, which match `PLAIN_TEXT`."""
+    lengths = np.fromiter(map(len, texts), np.intp, len(texts))
+    starts, characters = lengths.cumsum() - lengths, "".join(texts).lower().encode()
+    positions = np.arange(len(characters)) - starts.repeat(lengths)
+    np.minimum(positions, len(POSITION_FACTORS), out=positions)
+    terms = _compute_ascii_terms().take(128 * positions + np.frombuffer(characters, np.uint8))
+    return np.add.reduceat(terms, starts) % HASH_MODULUS
+
+
+@cache
+def _compute_ascii_terms() -> NDArray[np.int64]:
+    """Return [position, character]. The last position stands for all that have no factor."""
+    codes = [hash_character(chr(code)) for code in range(128)]
+    return np.outer([*POSITION_FACTORS, 0], codes) % HASH_MODULUS
+
+
+def _compute_hashed_key(text: str, rules: KeyRules) -> str:
+    if rules.expands_java_codes:
+        text = expand_java_code(text)
+    text = unicodedata.normalize("NFC", text)
+    if rules.folds_sharp_s:
+        text = text.replace("ß", "ss", MAX_SHARP_S_COUNT)
+    key = fold_text(text)
+    # `3E-07` is an alphanumeric code, and `3E+07` and `0E-10` are numbers.
+    number_key = compute_key(key)
+    return number_key if "e-" not in key or number_key == "0" else key

@@ -1,0 +1,1 @@
+"""Fits a feature spec and the column statistics on the held-out table."""

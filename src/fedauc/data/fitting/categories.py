@@ -1,0 +1,234 @@
+"""Selects the listed values and the bucket count of each categorical column.
+
+Invariant: unless its column is public, a text is listed only if a held-out table had it in many
+rows. In a warm start, a value keeps the indicator or the lookup weight that it has in the parent.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Mapping
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedauc.data.batches.batch import POINT_GROUPED_CODE
+from fedauc.data.features.spec import (
+    MAX_BUCKET_COUNT,
+    MAX_COUNTED_BUCKET_COUNT,
+    MAX_LOOKUP_VALUES,
+    MAX_TEXT_LENGTH,
+    CategoricalFeature,
+)
+from fedauc.data.features.spellings import (
+    FALSE_SPELLINGS,
+    MISSING_SPELLINGS,
+    TRUE_SPELLINGS,
+    compute_canonical_key,
+    compute_key,
+    expand_java_code,
+)
+from fedauc.data.features.value_matching import KeyRules, Value
+from fedauc.data.fitting.inference import MAX_CATEGORIES, MIN_CATEGORY_ROWS
+
+MIN_CATEGORIES_PER_COLUMN = 8  # Raises MAX_CATEGORIES for a table with many text columns.
+# A column with more listed values has LARGE_COLUMN_CATEGORIES indicators.
+MAX_CATEGORIES_PER_COLUMN = 128
+LARGE_COLUMN_CATEGORIES = 16
+# No customer has this many of a consortium's held-out rows, so such a value names no person.
+MIN_LISTED_ROWS, MIN_LISTED_SHARE = 50, 0.005
+ALWAYS_LISTED_SHARE = 0.1  # Applies to tables of under 500 rows.
+BUCKETS_PER_VALUE = 32  # Within the limit, about 3% of the values share a bucket.
+# Without lookup weights, a column gets this many per value of all members, and the spare ones.
+COUNTED_BUCKETS_PER_VALUE, SPARE_BUCKET_COUNT = 4, 2048
+UNUSED_VALUE_PREFIX = "unused value #"  # With an index, it fills a position without a value.
+_IMPERSONAL_KEYS = {"0", "1", *TRUE_SPELLINGS, *FALSE_SPELLINGS, *MISSING_SPELLINGS}
+
+
+def compute_min_listed_rows(row_count: int) -> float:
+    return min(max(MIN_LISTED_ROWS, MIN_LISTED_SHARE * row_count), ALWAYS_LISTED_SHARE * row_count)
+
+
+class CategoricalColumn:
+    """The values of a held-out column that a spec may have, and those that it inherits."""
+
+    def __init__(
+        self, counts: Counter[str], parent: CategoricalFeature | None, is_public: bool
+    ) -> None:
+        """`counts` is empty for an inherited column that now holds identifiers."""
+        self._parent, self._is_public = parent, is_public
+        self._inherits_texts = is_public or bool(parent and parent.lists_only_frequent_values)
+        has_hashes = parent and parent.has_unlisted_values
+        # An inherited digest of an unfolded `ß` matches no cell, so its value starts in a bucket.
+        self._rules = KeyRules(parent.has_long_codes if parent and has_hashes else True)
+        self._counts: dict[str, int] = {}
+        for text, count in counts.items():
+            key = expand_java_code(text) if self._rules.expands_java_codes else text
+            self._counts[key] = self._counts.get(key, 0) + count
+
+        min_row_count = 0 if is_public else compute_min_listed_rows(counts.total())
+        texts = [
+            text
+            for text, count in self._counts.items()
+            if count >= MIN_CATEGORY_ROWS
+            and len(text) <= MAX_TEXT_LENGTH
+            and (count >= min_row_count or compute_key(text) in _IMPERSONAL_KEYS)
+        ]
+        texts.sort(key=lambda text: (-self._counts[text], compute_canonical_key(text), text))
+        # The most frequent comes first. Each maps to the parent's value that matches it, if any.
+        self.values: dict[Value, Value | None] = {}
+        matches: dict[str, Value | None] = {}
+        if parent:
+            find_value = parent.get_matcher().find_value
+            repeated = (text for text, n in self._counts.items() if n >= MIN_CATEGORY_ROWS)
+            matches = {text: find_value(text) for text in repeated}
+        for text in texts:
+            match = matches.get(text)
+            self.values.setdefault(match if isinstance(match, str) else text, match)
+        self._matched_values = set(matches.values())
+        # Buckets serve only a column in which an unlisted value recurs.
+        repeated_count = sum(count >= MIN_CATEGORY_ROWS for count in self._counts.values())
+        has_buckets = not is_public and repeated_count > len(texts)
+        self._hashed_count = len(self._counts) if has_buckets else 0
+
+    def is_inheritable(self, value: Value) -> bool:
+        """Return whether the new spec may have this value of the parent."""
+        if isinstance(value, int):
+            return not self._is_public
+        return self._inherits_texts or value in self.values
+
+    def select_categories(self, width: int, keeps_stale_inputs: bool) -> list[Value]:
+        inherited = self._parent.categories if self._parent else ()
+        kept = [
+            value
+            for value in filter(self.is_inheritable, inherited)
+            if keeps_stale_inputs or value in self._matched_values
+        ]
+        if self._is_public and self._parent and self._parent.bucket_count:
+            width = 0  # Only a lookup weight can inherit that of a bucket.
+        added = [
+            value
+            for rank, (value, match) in enumerate(self.values.items())
+            if (rank < width if match is None else match != value and match in inherited)
+        ]
+        return [*kept, *sorted(added, key=lambda text: (compute_canonical_key(str(text)), text))]
+
+    def list_stale_lookup_values(self) -> list[Value]:
+        inherited = self._parent.lookup_values if self._parent else ()
+        return [v for v in inherited if v not in self.values and self.is_inheritable(v)]
+
+    def get_inherited_bucket_count(self) -> int:
+        return self._parent.bucket_count if self._parent and not self._is_public else 0
+
+    def request_bucket_count(self, has_lookup_weights: bool) -> int:
+        """Return a power of two, so the count reveals only the magnitude of the value count."""
+        count = BUCKETS_PER_VALUE * self._hashed_count
+        if not has_lookup_weights:
+            # Chao's estimate (1984) adds the values that the held-out table lacks.
+            frequencies = Counter(self._counts.values())
+            value_count = self._hashed_count + frequencies[1] ** 2 // (2 * frequencies[2] + 2)
+            count = min(count, COUNTED_BUCKETS_PER_VALUE * value_count + SPARE_BUCKET_COUNT)
+        return count and 1 << (count - 1).bit_length()
+
+    def create_feature(
+        self, name: str, categories: list[Value], lookup_values: list[Value], bucket_count: int
+    ) -> CategoricalFeature:
+        feature = CategoricalFeature(
+            name,
+            tuple(categories),
+            tuple(lookup_values),
+            bucket_count=bucket_count,
+            omits_rare_values=not self._is_public,
+        )
+        if not feature.has_unlisted_values:
+            return feature
+        rare_texts = self._counts.keys() - feature.get_matcher().indexes_by_text.keys()
+        has_point_codes = any(map(re.compile(POINT_GROUPED_CODE).match, rare_texts))
+        return replace(
+            feature,
+            has_hidden_point_codes=has_point_codes
+            or bool(self._parent and self._parent.has_hidden_point_codes),
+            has_long_codes=self._rules.expands_java_codes,
+            folds_sharp_s=self._rules.folds_sharp_s,
+        )
+
+    def remove_rare_values(self, parent: CategoricalFeature) -> CategoricalFeature:
+        """Replace the texts that a fit would not inherit, without moving any other value."""
+        values = tuple(
+            value
+            if isinstance(value, int) or self.is_inheritable(value)
+            else f"{UNUSED_VALUE_PREFIX}{index}"
+            for index, value in enumerate(parent.categories + parent.lookup_values)
+        )
+        return replace(
+            parent,
+            categories=values[: len(parent.categories)],
+            lookup_values=values[len(parent.categories) :],
+            omits_rare_values=parent.omits_rare_values or not self._is_public,
+        )
+
+
+def create_categorical_features(
+    columns: Mapping[str, CategoricalColumn],
+    max_width: int,
+    keeps_stale_inputs: bool,
+    has_lookup_weights: bool,
+) -> list[CategoricalFeature]:
+    """`max_width` limits the indicators that this table requests. Inherited ones are added."""
+    sizes = [len(column.values) for column in columns.values()]
+    limit = min(max(MAX_CATEGORIES, MIN_CATEGORIES_PER_COLUMN * len(sizes)), max_width)
+    widths = _share_limit(
+        [size if size <= MAX_CATEGORIES_PER_COLUMN else LARGE_COLUMN_CATEGORIES for size in sizes],
+        max(limit, len(sizes)),
+    )
+    indicators, current = [], []
+    for column, width in zip(columns.values(), widths, strict=True):
+        indicators.append(column.select_categories(width, keeps_stale_inputs))
+        indicator_set = set(indicators[-1])
+        current.append([value for value in column.values if value not in indicator_set])
+    current = _truncate_lists(current, MAX_LOOKUP_VALUES)
+    stale = [column.list_stale_lookup_values() for column in columns.values()]
+    stale = _truncate_lists(stale, MAX_LOOKUP_VALUES - sum(map(len, current)))
+    bucket_counts = share_buckets(list(columns.values()), has_lookup_weights)
+
+    features = []
+    for index, (name, column) in enumerate(columns.items()):
+        arguments = indicators[index], current[index] + stale[index], bucket_counts[index]
+        if any(arguments):
+            features.append(column.create_feature(name, *arguments))
+    return features
+
+
+def share_buckets(columns: list[CategoricalColumn], has_lookup_weights: bool) -> list[int]:
+    """Double the count that removes the most collisions per added bucket, while one can double.
+
+    The share of colliding values is about `request / count`, so counts follow the square roots of
+    the requests. A doubled table can inherit every weight exactly.
+    """
+    counts = [column.get_inherited_bucket_count() for column in columns]
+    requests = [column.request_bucket_count(has_lookup_weights) for column in columns]
+    bucket_limit = MAX_BUCKET_COUNT if has_lookup_weights else MAX_COUNTED_BUCKET_COUNT
+    # New columns leave a quarter of the free buckets for those of later jobs.
+    limit = bucket_limit - (bucket_limit - sum(counts)) // 4
+    limits = [bucket_limit * 3 // 4 if count else limit for count in counts]
+    while indexes := [
+        index
+        for index, count in enumerate(counts)
+        if count < requests[index] and sum(counts) + max(count, 1) <= limits[index]
+    ]:
+        index = max(indexes, key=lambda index: requests[index] / (counts[index] + 1) ** 2)
+        counts[index] = max(2 * counts[index], 1)
+    return counts
+
+
+def _truncate_lists(lists: list[list[Value]], limit: int) -> list[list[Value]]:
+    sizes = _share_limit(list(map(len, lists)), limit)
+    return [values[:size] for values, size in zip(lists, sizes, strict=True)]
+
+
+def _share_limit(requests: list[int], limit: int) -> list[int]:
+    """Return max-min fair shares, so that no column loses all its values to other columns."""
+    shares = [0] * len(requests)
+    for rank, index in enumerate(np.argsort(requests, kind="stable")):
+        shares[index] = min(requests[index], limit // (len(requests) - rank))
+        limit -= shares[index]
+    return shares

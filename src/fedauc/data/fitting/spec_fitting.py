@@ -1,0 +1,263 @@
+"""Fits a feature spec on the feature columns of the held-out table. It never sees a label.
+
+- A number is mapped to the normal score of its rank, so units, heavy tails and outliers have no
+  effect on the scale of the inputs.
+- The spec is sent to every member, so it lists no value that could identify a row or a customer:
+  identifier and timestamp columns are ignored, rare text is hashed, and rare numbers are rounded.
+- Features are sorted by name, so the order of the columns does not change the model.
+- In a warm start, the parent's inputs keep their meaning, so a model whose added weights are zero
+  gives the parent's scores. `list_source_inputs` and `list_source_lookups` locate them.
+
+The alternatives and their measurements are in journal/decisions/feature-encoding.md.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from statistics import NormalDist
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from fedauc.data.batches.batch import Batch
+from fedauc.data.errors import DataError
+from fedauc.data.features.spec import (
+    MAX_INPUT_WIDTH,
+    MAX_MAGNITUDE,
+    TEMPORARY_REASONS,
+    CategoricalFeature,
+    Feature,
+    FeatureSettings,
+    FeatureSpec,
+    NumericFeature,
+    inherit_basis_counts,
+    normalize_column_name,
+)
+from fedauc.data.fitting.categories import (
+    CategoricalColumn,
+    compute_min_listed_rows,
+    create_categorical_features,
+    share_buckets,
+)
+from fedauc.data.fitting.inference import (
+    MIN_CATEGORY_ROWS,
+    Column,
+    UnusableColumnError,
+    count_inherited_categories,
+    infer_column,
+    may_be_quantity,
+)
+from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
+
+MAX_LEVEL_COUNT = 12  # An integer column with at most this many values also gets indicators.
+MAX_LEVELS = 512  # Over all columns.
+# Daily warm starts accumulate indicators that no longer occur. Past this count, they are dropped.
+MAX_STALE_INPUT_COUNT = 384
+_LISTED_REASON = "listed in features.ignore"
+_KNOT_QUANTILES = [NormalDist().cdf(score) for score in np.linspace(-3.5, 3.5, 29)]
+
+
+def fit_spec(
+    batches: Sequence[Batch],
+    columns: Sequence[str],
+    settings: FeatureSettings,
+    parent: FeatureSpec | None = None,
+) -> FeatureSpec:
+    """Fit `columns`. Each of them that `parent` has keeps its inputs, and may gain more."""
+    numeric_keys, categorical_keys, public_keys = (
+        set(map(normalize_column_name, names))
+        for names in (settings.numeric, settings.categorical, settings.public)
+    )
+    inherited = {feature.column: feature for feature in parent.features} if parent else {}
+    quantities: dict[str, NumericFeature] = {}
+    # Members have not consented to the parent's identifiers, so inference must not add one.
+    inherited_reasons = {
+        normalize_column_name(column): reason
+        for column, reason in (parent.ignored_columns.items() if parent else ())
+        if reason not in (*TEMPORARY_REASONS, _LISTED_REASON)
+    }
+
+    def fit_column(name: str) -> NumericFeature | CategoricalColumn:
+        column, key, old = Column(batches, name), normalize_column_name(name), inherited.get(name)
+        is_public, is_declared = key in public_keys, key in categorical_keys
+        if isinstance(old, CategoricalFeature):
+            if old.quantity:
+                quantities[name] = old.quantity
+            counts = count_inherited_categories(column, is_declared)
+            return CategoricalColumn(counts, old, is_public)
+        if is_declared:
+            return CategoricalColumn(column.count_categories(), None, is_public)
+        if key in inherited_reasons and key not in numeric_keys:
+            raise UnusableColumnError(inherited_reasons[key])
+        try:
+            if key in numeric_keys or (old and not column.count_text_cells()):
+                return _fit_numeric(name, column.require_numbers())
+            if old and np.isfinite(column.numbers).sum() > column.count_text_cells():
+                column.require_numbers("; a warm start keeps the column numeric")
+            values = infer_column(column)
+            if not isinstance(values, Counter):
+                return _fit_numeric(name, values)
+        except UnusableColumnError:
+            if old is None:
+                raise
+            return old
+        if may_be_quantity(column):
+            with suppress(UnusableColumnError):  # Long codes can all be equal as float32.
+                fitted = _fit_numeric(name, column.numbers, compute_min_listed_rows(values.total()))
+                quantities[name] = replace(fitted, levels=(), has_missing_indicator=False)
+        return CategoricalColumn(values, None, is_public)
+
+    with create_array_executor(COLUMN_THREAD_COUNT) as executor:
+        futures = {column: executor.submit(fit_column, column) for column in columns}
+    fitted: dict[str, NumericFeature | CategoricalColumn] = {}
+    reasons = dict.fromkeys(settings.ignore, _LISTED_REASON)
+    added_columns = sorted(futures.keys() - inherited.keys(), key=normalize_column_name)
+    for column in [name for name in inherited if name in futures] + added_columns:
+        try:
+            fitted[column], reasons[column] = futures[column].result(), "every category is rare"
+        except UnusableColumnError as error:
+            reasons[column] = str(error)
+
+    has_lookup_weights = not parent or parent.has_lookup_weights
+    arguments = fitted, quantities, inherited, has_lookup_weights
+    features = _create_features(*arguments, keeps_stale_inputs=False)
+    if parent:
+        extended = _create_features(*arguments, keeps_stale_inputs=True)
+        width_limit = min(sum(f.width for f in features) + MAX_STALE_INPUT_COUNT, MAX_INPUT_WIDTH)
+        features = extended if sum(f.width for f in extended) <= width_limit else features
+    for feature in features:
+        reasons.pop(feature.column, None)
+    if not features:
+        raise DataError("no column is usable as a feature", batches[0].path, detail=str(reasons))
+    try:
+        spec = settings.create_spec(features, reasons, has_lookup_weights)
+    except ValueError as error:
+        raise DataError(f"{error}; list columns in features.ignore", batches[0].path) from error
+    return inherit_basis_counts(spec, parent) if parent else spec
+
+
+def update_hidden_values(
+    batches: Sequence[Batch], spec: FeatureSpec, settings: FeatureSettings
+) -> FeatureSpec:
+    """Remove the rare texts of an inherited spec whose inputs must keep their indexes."""
+    public_columns = [*settings.public, *(feature.column for feature in settings.spec)]
+    public_keys = set(map(normalize_column_name, public_columns))
+
+    def update_feature(feature: Feature) -> Feature:
+        if isinstance(feature, NumericFeature):
+            return feature
+        counts = count_inherited_categories(Column(batches, feature.column), is_declared=True)
+        is_public = normalize_column_name(feature.column) in public_keys
+        return CategoricalColumn(counts, feature, is_public).remove_rare_values(feature)
+
+    return replace(spec, features=tuple(map(update_feature, spec.features)))
+
+
+def remove_lookup_weights(batches: Sequence[Batch], spec: FeatureSpec) -> FeatureSpec:
+    """Return a spec whose buckets only the rules read, and which therefore has more of them."""
+    hashed = [f for f in spec.features if isinstance(f, CategoricalFeature) and f.bucket_count]
+
+    def count_values(feature: CategoricalFeature) -> CategoricalColumn:
+        counts = Column(batches, feature.column).count_categories()
+        return CategoricalColumn(counts, feature, is_public=False)
+
+    with create_array_executor(COLUMN_THREAD_COUNT) as executor:
+        columns = list(executor.map(count_values, hashed))
+    refined: dict[str, Feature] = {
+        feature.column: replace(feature, bucket_count=count)
+        for feature, count in zip(
+            hashed, share_buckets(columns, has_lookup_weights=False), strict=True
+        )
+    }
+    features = tuple(refined.get(feature.column, feature) for feature in spec.features)
+    return replace(spec, features=features, has_lookup_weights=False)
+
+
+def _create_features(
+    fitted: dict[str, NumericFeature | CategoricalColumn],
+    quantities: dict[str, NumericFeature],
+    inherited: dict[str, Feature],
+    has_lookup_weights: bool,
+    keeps_stale_inputs: bool,
+) -> list[Feature]:
+    """Share the inputs among the columns, and return the features in the order of `fitted`."""
+    numeric = [item for item in fitted.values() if isinstance(item, NumericFeature)]
+    columns = {name: item for name, item in fitted.items() if isinstance(item, CategoricalColumn)}
+    # A numeric column is usable without its indicators, so categories have priority over them.
+    max_width = MAX_INPUT_WIDTH - len(fitted) - len(quantities)
+    features: dict[str, Feature] = {
+        feature.column: replace(feature, quantity=quantities.get(feature.column))
+        for feature in create_categorical_features(
+            columns, max_width, keeps_stale_inputs, has_lookup_weights
+        )
+    }
+    for new in _limit_indicators(
+        numeric, MAX_INPUT_WIDTH - sum(f.width for f in features.values())
+    ):
+        if isinstance(old := inherited.get(new.column), NumericFeature):
+            levels = [level for level in old.levels if keeps_stale_inputs or level in new.levels]
+            new = replace(
+                old if any(old.outputs) else new,  # All outputs are 0 if the column had one value.
+                levels=tuple(dict.fromkeys([*levels, *new.levels])),
+                has_missing_indicator=old.has_missing_indicator or new.has_missing_indicator,
+            )
+        features[new.column] = new
+    return [features[name] for name in fitted if name in features]
+
+
+def _limit_indicators(features: list[NumericFeature], max_width: int) -> list[NumericFeature]:
+    """Keep the missing indicators, then the levels of the columns that have the fewest."""
+    missing_budget = max_width - len(features)
+    level_budget = min(MAX_LEVELS, missing_budget - sum(f.has_missing_indicator for f in features))
+    limited = []
+    for feature in sorted(features, key=lambda feature: len(feature.levels)):
+        missing_budget -= feature.has_missing_indicator
+        level_budget -= len(feature.levels)
+        has_indicator = feature.has_missing_indicator and missing_budget >= 0
+        levels = feature.levels if level_budget >= 0 else ()
+        limited.append(replace(feature, levels=levels, has_missing_indicator=has_indicator))
+    return limited
+
+
+def _fit_numeric(
+    column: str, numbers: NDArray[np.floating], min_listed_rows: float = MIN_CATEGORY_ROWS
+) -> NumericFeature:
+    present = numbers[~np.isnan(numbers)].clip(-MAX_MAGNITUDE, MAX_MAGNITUDE).astype(np.float32)
+    has_missing = len(present) < len(numbers)
+    values, counts = np.unique(present, return_counts=True)
+    if len(values) + has_missing < 2:
+        raise UnusableColumnError("constant" if len(values) else "no values")
+    if len(values) == 1:
+        return NumericFeature(column, (0.0, 1.0), (0.0, 0.0), has_missing_indicator=True)
+
+    upper_ranks = np.cumsum(counts) / len(present)
+    knot_indexes = np.unique(np.searchsorted(upper_ranks, _KNOT_QUANTILES))
+    if len(values) <= len(_KNOT_QUANTILES):
+        knot_indexes = np.arange(len(values))
+    elif len(knot_indexes) == 1:  # One value fills nearly all rows; its neighbours are the signal.
+        knot_indexes = np.unique((knot_indexes + np.arange(-1, 2)).clip(0, len(values) - 1))
+    knots = _round_rare_knots(values[knot_indexes], counts[knot_indexes] < min_listed_rows)
+    middle_ranks = np.interp(knots, values, upper_ranks - counts / (2 * len(present)))
+    has_levels = 2 < len(values) <= MAX_LEVEL_COUNT and np.all(values == np.round(values))
+    return NumericFeature(
+        column,
+        knots=tuple(knots.tolist()),
+        outputs=tuple(map(NormalDist().inv_cdf, middle_ranks.tolist())),
+        levels=tuple(values[counts >= MIN_CATEGORY_ROWS].tolist()) if has_levels else (),
+        has_missing_indicator=has_missing,
+    )
+
+
+def _round_rare_knots(
+    knots: NDArray[np.float32], is_rare: NDArray[np.bool_]
+) -> NDArray[np.float32]:
+    """Drop the digits that the spacing of the knots does not need, unless many rows share them.
+
+    The step is a power of ten of at most a quarter of the gap to the nearest knot, so the knots
+    stay strictly increasing.
+    """
+    gaps = np.diff(knots.astype(np.float64), prepend=-np.inf, append=np.inf)
+    steps = 10 ** np.floor(np.log10(np.minimum(gaps[:-1], gaps[1:]) / 4))
+    rounded = (np.round(knots / steps) * steps).clip(-MAX_MAGNITUDE, MAX_MAGNITUDE)
+    return np.where(is_rare, rounded, knots).astype(np.float32)

@@ -1,0 +1,1 @@
+"""Reads the operator's held-out table, and splits it into its parts."""

@@ -1,0 +1,1 @@
+"""Reads a member's files into samples of encoded rows."""

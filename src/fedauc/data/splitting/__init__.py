@@ -1,0 +1,1 @@
+"""Decides by a hash of each row whether it trains or reports."""

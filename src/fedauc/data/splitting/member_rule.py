@@ -1,0 +1,51 @@
+"""With `has_member_rows`, members train only on the rows that the job's split rule selects.
+
+The other rows are *reserved*. A warm start inherits the rule, so no later table can report a row
+that trained an ancestor at a member. See journal/decisions/reserved-rows.md.
+"""
+
+import math
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from fedauc.data.batches.batch import Batch
+from fedauc.data.errors import DataError
+from fedauc.data.features.split import UNUSED_ROW_HASH, SplitRule, mark_reference_rows
+from fedauc.data.splitting.row_hashes import Mask, hash_rows
+
+
+def create_member_rule(rule: SplitRule) -> SplitRule:
+    """Return `rule` without the feature columns, which a member may lack or withhold."""
+    if not rule.key_column:
+        raise DataError("has_member_rows = true needs id_column, split_column or time_column")
+    if not rule.reference_fraction:
+        raise DataError(
+            "has_member_rows = true needs a reference_fraction above 0, and report rows of both "
+            f"classes in a split by {rule.describe_key()}"
+        )
+    id_column = None if rule.time_column else rule.id_column
+    return replace(rule, columns=(), id_column=id_column, constant_columns=(), constant_hash=0)
+
+
+class ReservedRowFilter:
+    """Removes the reserved rows of one file. A row without a key may be reserved, so it is too."""
+
+    def __init__(self, rule: SplitRule, table_columns: Collection[str]) -> None:
+        self._rule, self._table_columns = rule, table_columns
+        # By varying a finer fraction, an operator could test for one key through the row counts.
+        self._fraction = math.floor(round(100 * rule.reference_fraction, 9)) / 100
+        self.has_reserved_rows = self._has_keys = False
+
+    def select_rows(self, batch: Batch, labels: Mask) -> tuple[Batch, Mask]:
+        hashes = hash_rows(batch, self._rule, self._table_columns)
+        has_key = hashes != UNUSED_ROW_HASH
+        self._has_keys |= bool(has_key.any())
+        (rows,) = (has_key & mark_reference_rows(hashes, self._fraction)).nonzero()
+        self.has_reserved_rows |= len(rows) < len(batch)
+        return batch.take_rows(rows), labels[rows]
+
+    def require_keys(self, path: str) -> None:
+        if self.has_reserved_rows and not self._has_keys:
+            reason = f"the job reserves rows by {self._rule.describe_key()}, which no row has"
+            raise DataError(reason, path, column=self._rule.key_column)

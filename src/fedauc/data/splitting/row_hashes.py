@@ -1,0 +1,177 @@
+"""A row's hash depends only on its key, so a rule puts the row in the same part in every job.
+
+The hash does not depend on the file format, the spelling of a value or the order of the columns.
+Changing it would move rows that trained a stored model into the rows that evaluate that model.
+"""
+
+import re
+from collections.abc import Collection, Iterable
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
+
+from fedauc.data.batches.batch import Batch
+from fedauc.data.encoding.days import MISSING_DAY, read_days
+from fedauc.data.encoding.row_ids import hash_ids
+from fedauc.data.features.spec import normalize_column_name
+from fedauc.data.features.spellings import (
+    MISSING_SPELLINGS,
+    compute_canonical_key,
+    expand_java_code,
+)
+from fedauc.data.features.split import UNUSED_ROW_HASH, SplitRule
+
+MAX_COPY_COUNT = 32  # More equal rows than this are not copies of one transaction.
+
+Hashes = NDArray[np.uint64]
+Mask = NDArray[np.bool_]
+_TIMESTAMP = re.compile(r"(\d{4}-\d\d-\d\d)[ t]([\d:.]+)(?:z|\+00:?0*)?")
+
+
+def hash_rows(batch: Batch, rule: SplitRule, table_columns: Collection[str]) -> Hashes:
+    """Return one hash per row. Its high half selects the part, and identifies the row's group.
+
+    The key is the first that a row has of `split_column`, `id_column` and `columns`. With a
+    `time_column`, the high half is the day's. A row without a key gets `UNUSED_ROW_HASH`.
+    """
+    hashes, names = np.full(len(batch), UNUSED_ROW_HASH, np.uint64), map_column_names(batch)
+    if rule.key_column and exclude_columns([rule.key_column], table_columns):
+        return hashes
+    if rule.split_column:
+        column = names[normalize_column_name(rule.split_column)]
+        hashes = hash_split_values(batch, column, rule.expands_java_codes)
+    if (is_missing := hashes == UNUSED_ROW_HASH).any():
+        if rule.id_column and not exclude_columns([rule.id_column], table_columns):
+            id_hashes = hash_ids(batch, names[normalize_column_name(rule.id_column)])
+            hashes[is_missing] = id_hashes[is_missing]
+        elif not exclude_columns(rule.list_columns(), table_columns):
+            totals = _hash_constants(batch, rule) + sum_cell_hashes(batch, rule.columns)
+            hashes[is_missing] = mix_bits(totals)[is_missing]
+    if rule.time_column:
+        days = read_days(batch, names[normalize_column_name(rule.time_column)])
+        # Reversed bits spread consecutive days evenly: at a fraction of 0.5, the days alternate.
+        return combine_hashes(_reverse_bits(days).astype(np.uint64) << np.uint64(32), hashes)
+    return hashes
+
+
+def combine_hashes(day_hashes: Hashes, row_hashes: Hashes) -> Hashes:
+    """Return the high halves of `day_hashes` with the low halves of `row_hashes`."""
+    days = day_hashes >> np.uint64(32)
+    hashes = days << np.uint64(32) | row_hashes.astype(np.uint32)
+    return np.where(days == MISSING_DAY, np.uint64(UNUSED_ROW_HASH), hashes)
+
+
+def decode_days(hashes: Hashes) -> NDArray[np.int32]:
+    """Return each row's day from its hash under a rule with a `time_column`."""
+    return _reverse_bits(hashes >> np.uint64(32)).astype(np.int32)
+
+
+def compute_group_ids(hashes: Hashes, rule: SplitRule) -> Hashes | None:
+    """Return each row's day or `split_column` value. A row without one is its own group."""
+    if not ((rule.split_column or rule.time_column) and hashes.any()):
+        return None
+    ids = hashes >> np.uint64(32) << np.uint64(32) if rule.time_column else hashes
+    return np.where(ids == UNUSED_ROW_HASH, np.arange(len(ids), dtype=np.uint64), ids)
+
+
+def mark_frequent_rows(hashes: Hashes) -> Mask:
+    ordered = np.sort(hashes)
+    frequent = ordered[MAX_COPY_COUNT:][ordered[MAX_COPY_COUNT:] == ordered[:-MAX_COPY_COUNT]]
+    return np.isin(hashes, np.unique(frequent))
+
+
+def divide_equal_rows(hashes: Hashes, labels: Mask, rule: SplitRule) -> Hashes:
+    """Without a key column, give each of many equal rows a hash by its occurrence index.
+
+    They are different transactions, and both parts need their share of them. Equal fraud rows that
+    equal no legitimate row are copies. If most fraud rows are, as after a faulty join, all are.
+    """
+    if rule.key_column or not (is_frequent := mark_frequent_rows(hashes)).any():
+        return hashes
+    is_divided = np.isin(hashes, np.unique(hashes[is_frequent & ~labels]))
+    if 2 * len(np.unique(hashes[is_frequent & ~is_divided])) > len(np.unique(hashes[labels])):
+        return hashes
+    divided, hashes = mix_bits(hashes[is_divided] + labels[is_divided]), hashes.copy()
+    order = np.argsort(divided, kind="stable")
+    ranks = np.arange(len(divided)) - np.searchsorted(divided[order], divided[order])
+    # Multiples of the golden ratio fill the range evenly, which stratifies the split.
+    divided[order] += ranks.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+    hashes[is_divided] = divided
+    return hashes
+
+
+def hash_split_values(batch: Batch, column: str, expands_java_codes: bool = False) -> Hashes:
+    """Return 0 for a row without a value."""
+    spellings, indexes = batch.read_categories(column)
+    texts = map(expand_java_code, spellings) if expands_java_codes else spellings
+    return np.fromiter(map(hash_text, texts), np.uint64)[indexes]
+
+
+def exclude_columns(columns: Iterable[str], table_columns: Iterable[str]) -> list[str]:
+    """Return the first spelling of each of `columns` that is not in `table_columns`."""
+    names = {normalize_column_name(name): "" for name in table_columns}
+    for name in columns:
+        names.setdefault(normalize_column_name(name), name)
+    return list(filter(None, names.values()))
+
+
+def map_column_names(batch: Batch) -> dict[str, str]:
+    """Return the batch's column names by their normalized form."""
+    return {normalize_column_name(name): name for name in batch.cells.column_names}
+
+
+def sum_cell_hashes(batch: Batch, columns: Iterable[str]) -> Hashes:
+    """A column that `batch` lacks counts as empty."""
+    names, totals = map_column_names(batch), np.zeros(len(batch), np.uint64)
+    for key in names.keys() & set(map(normalize_column_name, columns)):
+        totals += hash_cells(batch, names[key])
+    return totals
+
+
+def hash_cells(batch: Batch, column: str, ignored_bit_count: int = 0) -> Hashes:
+    """A missing cell gives 0, so a column that is empty in a row does not move that row."""
+    numbers, is_text = batch.parse_numbers(column)
+    with np.errstate(over="ignore"):  # Adding 0 turns -0 into 0.
+        bits = (numbers.astype(np.float32) + np.float32(0)).view(np.uint32)
+    cells = (bits >> ignored_bit_count).astype(np.uint64)
+    is_present = ~np.isnan(numbers)
+    if is_text is not None:
+        spellings, indexes = batch.read_categories(column)
+        cells[is_text] = np.fromiter(map(hash_text, spellings), np.uint64)[indexes[is_text]]
+        is_present |= is_text
+    cells ^= np.uint64(xxh3_64_intdigest(normalize_column_name(column).encode()))
+    return np.asarray(mix_bits(cells) * is_present)
+
+
+@lru_cache(maxsize=1 << 15)  # Each batch has most of the merchants again.
+def hash_text(text: str) -> int:
+    """Return 0 for a missing value."""
+    key = compute_canonical_key(text)
+    if match := _TIMESTAMP.fullmatch(key):  # Writers differ in separators and trailing zeros.
+        key = match[1] + re.sub(r"\D", "", match[2]).rstrip("0")
+    return 0 if key in MISSING_SPELLINGS else xxh3_64_intdigest(key.encode())
+
+
+def mix_bits(values: Hashes) -> Hashes:
+    """Apply the SplitMix64 finalizer in place."""
+    for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
+        values ^= values >> np.uint64(shift)
+        values *= np.uint64(multiplier)
+    values ^= values >> np.uint64(31)
+    return values
+
+
+def _hash_constants(batch: Batch, rule: SplitRule) -> Hashes:
+    names, totals = map_column_names(batch), np.full(len(batch), rule.constant_hash, np.uint64)
+    for column in rule.constant_columns:
+        name = names[normalize_column_name(column)]
+        if batch.parse_numbers(name)[1] is None:
+            totals += hash_cells(batch, name)
+    return totals
+
+
+def _reverse_bits(values: NDArray[np.integer]) -> NDArray[np.uint32]:
+    bits = np.unpackbits(values.astype("<u4").view(np.uint8), bitorder="little")
+    return np.packbits(bits).view(">u4").astype(np.uint32)

@@ -1,0 +1,171 @@
+"""A job inherits weights only if its table is unchanged or its row identity is declared.
+
+Such a job also inherits the split rule, so no report row has trained the model or an ancestor.
+The alternatives and their measurements are in journal/decisions/declared-row-identity.md.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedauc.data.encoding.days import is_named_as_mutable, is_named_as_time
+from fedauc.data.errors import DataError
+from fedauc.data.features.spec import FeatureSpec, normalize_column_name
+from fedauc.data.features.split import UNUSED_ROW_HASH, Split, SplitRule
+from fedauc.data.splitting.hashed_table import HashedTable
+from fedauc.data.splitting.row_hashes import (
+    decode_days,
+    exclude_columns,
+)
+from fedauc.data.splitting.trained_rows import RowIdentityError, get_stored_split
+
+MIN_ID_SHARE = 0.5  # Distinct IDs per held-out row.
+MIN_DAY_COUNT = 6
+# Of the smaller part's size, in each class, when whole days are assigned. Uneven parts only widen
+# the intervals, while the next key divides bursts, and so biases the figures.
+MAX_SHARE_ERROR = 0.5
+MAX_UNDATED_SHARE = 0.01  # Of each class. Rows without a date are in neither part.
+
+
+@dataclass(frozen=True)
+class SplitSettings:
+    """The job file's keys."""
+
+    reference_fraction: float
+    id_column: str | None = None
+    split_column: str | None = None
+    time_column: str | None = None
+    has_immutable_rows: bool = False
+    has_reference_table: bool = False
+    has_member_rows: bool | None = None
+
+    def list_columns(self) -> list[str]:
+        return list(filter(None, [self.split_column, self.id_column, self.time_column]))
+
+    def create_rule(self, columns: list[str]) -> SplitRule:
+        return SplitRule(
+            () if self.id_column else tuple(columns),
+            self.split_column,
+            self.reference_fraction,
+            self.id_column,
+            self.time_column,
+            expands_java_codes=bool(self.split_column),
+        )
+
+
+def require_keys(table: HashedTable, settings: SplitSettings) -> None:
+    """Raise `DataError` if rows lack a value that the job declares."""
+    if column := settings.id_column:
+        is_missing = table.hash_ids(column) == UNUSED_ROW_HASH
+        table.reject_rows(is_missing, column, "every held-out row needs a value in id_column")
+        # Members count the rows of one ID once, so a card's ID would cost them most of their rows.
+        if (id_count := len(np.unique(table.hash_ids(column)))) < MIN_ID_SHARE * len(is_missing):
+            raise DataError(
+                f"id_column must identify one transaction, but {len(is_missing):,} rows have only "
+                f"{id_count:,} values; remove repeated rows, or use split_column for a card's ID",
+                table.batches[0].path,
+                column=column,
+            )
+    elif (column := settings.split_column) and not settings.has_immutable_rows:
+        reason = "a row without a value in split_column needs id_column or has_immutable_rows"
+        table.reject_rows(table.mark_empty_cells(column), column, reason)
+    if column := settings.time_column:
+        is_missing = table.hash_rows(SplitRule((), None, 0, None, column)) == UNUSED_ROW_HASH
+        if max(table.compute_class_shares(is_missing)) > MAX_UNDATED_SHARE:
+            reason = "time_column needs timestamps, dates such as 2026-03-31, or Unix times"
+            table.reject_rows(is_missing, column, reason)
+
+
+def inherit_rule(
+    table: HashedTable, settings: SplitSettings, spec: FeatureSpec, parent: FeatureSpec
+) -> SplitRule:
+    """Return the rule of a warm start. Raise `RowIdentityError` if the job must start cold."""
+    split = get_stored_split(parent, table.column_names)
+    require_identity(table, settings, split)
+    if settings.has_member_rows and not parent.member_rule:
+        raise RowIdentityError("has no has_member_rows")
+    if not (rules := split.list_selecting_rules()):
+        return create_rule(table, settings, spec, None)
+    rule = replace(rules[0], reference_fraction=settings.reference_fraction)
+    if rule.guessed_id_column or len({replace(item, reference_fraction=0) for item in rules}) > 1:
+        raise RowIdentityError("has split rules of an earlier release that cannot be continued")
+    time_column = settings.time_column or rule.time_column
+    for key, old, new in (
+        ("id_column", rule.id_column, settings.id_column),
+        ("split_column", rule.split_column, settings.split_column),
+        ("time_column", rule.time_column, time_column),
+    ):
+        if normalize_column_name(old or "") != normalize_column_name(new or ""):
+            raise RowIdentityError(f"has {key} = {old!r}" if old else f"has no {key}")
+    if rule.reference_fraction < (fraction := max(item.reference_fraction for item in rules)):
+        raise RowIdentityError(f"has the larger reference_fraction {fraction:g}")
+    is_keyless = table.hash_rows(rule) == UNUSED_ROW_HASH
+    if max(table.compute_class_shares(is_keyless)) > MAX_UNDATED_SHARE:
+        raise RowIdentityError(
+            f"splits rows by {rule.describe_key()}, which {is_keyless.sum():,} rows lack"
+        )
+    shares = table.compute_class_shares(table.mark_selected_rows(rule))
+    if max(shares) == 1 or (rule.time_column and min(shares) <= MAX_UNDATED_SHARE):
+        raise RowIdentityError(
+            f"splits rows by {rule.describe_key()}, which leaves a part without a class"
+        )
+    return rule
+
+
+def create_rule(
+    table: HashedTable, settings: SplitSettings, spec: FeatureSpec, promoted: FeatureSpec | None
+) -> SplitRule:
+    """Return the rule of a job that inherits none."""
+    columns = spec.column_names
+    # With the promoted model's columns, a change of features costs the report no row.
+    for rule in promoted.split.list_selecting_rules()[:1] if promoted and promoted.split else ():
+        if rule.columns and not exclude_columns(rule.columns, table.column_names):
+            columns = list(rule.columns)
+    rule = settings.create_rule(columns)
+    if not (rule.split_column or rule.time_column) and rule.reference_fraction:
+        rule = replace(rule, time_column=_find_time_column(table, rule, spec))
+    if max(table.compute_class_shares(table.mark_selected_rows(rule))) == 1:
+        return replace(rule, reference_fraction=0.0)  # The report needs both classes.
+    return rule
+
+
+def require_identity(table: HashedTable, settings: SplitSettings, split: Split) -> None:
+    if settings.id_column or settings.split_column or settings.has_immutable_rows:
+        return
+    # A separate `reference` table declares that the held-out rows are other rows.
+    if not split.list_selecting_rules() and (
+        settings.has_reference_table or not split.trained_row_hashes
+    ):
+        return
+    if split.table_digest != table.compute_digest(rule := split.rules[0]):
+        if column := rule.split_column or rule.id_column:
+            key = "split_column" if rule.split_column else "id_column"
+            raise RowIdentityError(f"has {key} = {column!r}")
+        raise RowIdentityError(
+            "has no row identity; set id_column, split_column or has_immutable_rows"
+        )
+
+
+def _find_time_column(table: HashedTable, rule: SplitRule, spec: FeatureSpec) -> str | None:
+    """Return the timestamp with the shortest range, among those whose days divide the table evenly.
+
+    The dates of accounts and customers have longer ranges than those of the transactions.
+    """
+    fraction, day_ranges = rule.reference_fraction, {}
+    max_error = MAX_SHARE_ERROR * min(fraction, 1 - fraction)
+    for column in exclude_columns(table.batches[0].cells.column_names, spec.column_names):
+        is_time = is_named_as_time(column) or spec.ignored_columns.get(column) == "timestamp"
+        if not is_time or is_named_as_mutable(column):
+            continue
+        candidate = SplitRule((), None, fraction, time_column=column)
+        is_undated = (hashes := table.hash_rows(candidate)) == UNUSED_ROW_HASH
+        days = decode_days(np.unique(hashes[~is_undated]))
+        shares = table.compute_class_shares(table.mark_selected_rows(candidate))
+        if (
+            len(days) >= MIN_DAY_COUNT
+            and max(table.compute_class_shares(is_undated)) <= MAX_UNDATED_SHARE
+            and all(abs(share - fraction) <= max_error for share in shares)
+        ):
+            day_ranges[column] = int(np.ptp(days)), normalize_column_name(column)
+    return min(day_ranges, key=day_ranges.__getitem__, default=None)

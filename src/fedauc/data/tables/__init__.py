@@ -1,0 +1,1 @@
+"""Streams the rows of a table's files."""

@@ -1,0 +1,1 @@
+"""Raft for the voters of one generation, with repair, archiving and erasure. No I/O."""

@@ -1,0 +1,1 @@
+"""Changes of the voters: planning a generation, copying its log and joining it."""

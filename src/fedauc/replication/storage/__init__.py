@@ -1,0 +1,1 @@
+"""One replica's copy of the log on its disk."""

@@ -1,0 +1,274 @@
+"""The leader's side of an evaluation: one `SumRound`, whose result ends the job.
+
+Like a `JobLeader`, it serves one epoch and is built from committed state alone. It adds no version.
+"""
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+
+import msgspec
+import numpy as np
+
+from fedauc.evaluation.disclosure import count_differing_rows, select_opened_counts
+from fedauc.evaluation.figures import (
+    add_weighted_recalls,
+    compute_drift,
+    compute_figures,
+    describe_excess,
+    describe_margin,
+)
+from fedauc.evaluation.layout import CountVectors, EvaluationTask, Layout
+from fedauc.evaluation.result import EvaluationResult, MemberCounts
+from fedauc.evaluation.validity import UNIT_NORMS, CountPlan, create_vectors, plan_counts
+from fedauc.masking.codec import UpdateCodec
+from fedauc.masking.leader import EpochMembers, LeaderAggregator
+from fedauc.masking.plan import Integers
+from fedauc.masking.quantization import Vectors
+from fedauc.masking.shares import SumShare, add_partial_sums
+from fedauc.masking.summaries import Summaries
+from fedauc.protocol.operator_messages import Job, JobStatus
+from fedauc.rounds.leader.driver import Steps, SumRequest, create_secret_generator, run_task
+from fedauc.rounds.leader.epochs import Epochs
+from fedauc.rounds.leader.masked_sum import MaskedSum
+from fedauc.rounds.leader.participation_tracker import ParticipationTracker
+from fedauc.rounds.leader.sum_round import SumContext, SumRound
+from fedauc.rounds.messages.environment import Environment
+from fedauc.rounds.messages.role_messages import OpenWithheld, RoleResult, WithheldShare
+from fedauc.rounds.messages.worker_messages import OpenRound, RoundMessage, SetHelperKey
+from fedauc.rounds.policy.quorum import CLASS_NAMES, join_names
+from fedauc.rounds.state.archive import Archive
+from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.records import EvaluationCommitted, Masking, Record, UpdateRecord
+from fedauc.training.contract.interface import OpenedSum, TrainingError
+
+MAX_COMPARED_EVALUATIONS = 64  # The newest ones of the same version.
+MAX_TOTAL_ROWS = 2**31 - 1  # Of a class. The sum of more could wrap around.
+
+
+class CountSum(MaskedSum):
+    """The helper withholds a part of its share until the leader has seen the segments' sizes."""
+
+    def __init__(
+        self, epochs: Epochs, version: int, layout: Layout, vectors: Vectors, *limits: int
+    ) -> None:
+        """`limits` are the member count and `min_sum_rows`."""
+        self._layout, self._codec = layout, UpdateCodec(layout.length, UNIT_NORMS)
+        aggregator = LeaderAggregator(EpochMembers(limits[0]), version, self._codec, vectors)
+        super().__init__(epochs, aggregator, limits[0], limits[1], layout.open_length)
+        self._own_share = np.zeros((2, layout.length), np.uint32)
+        self._withheld_share: bytes | None = None
+
+    def handle_result(self, message: RoleResult) -> None:
+        if isinstance(message, WithheldShare):
+            self._withheld_share = message.values
+        super().handle_result(message)
+
+    def open_sum(
+        self, partial_sums: Sequence[SumShare], generator: np.random.Generator
+    ) -> tuple[OpenedSum, Masking]:
+        """The result has no aggregate, because `open_counts` returns the sum."""
+        self._own_share = add_partial_sums(partial_sums).get_gradients()
+        summaries, _ = self.aggregator.summarize_updates()
+        opened = OpenedSum(self._codec.create_empty_aggregate(0), summaries, b"")
+        return opened, self.describe_masking(has_wrapped=False)
+
+    def open_counts(self) -> Steps[tuple[CountVectors, CountVectors]]:
+        """Return the sum, with zeros where it stays closed, and which of its counts are opened."""
+        layout, epochs, length = self._layout, self._epochs, self._layout.open_length
+        sums = CountVectors(layout, np.zeros((2, layout.length), np.int64))
+        difference = self._own_share[:, :length] - self.get_helper_sum().get_gradients()
+        sums.values[:, :length] = difference.view(np.int32)
+        is_opened = select_opened_counts(layout, sums, self._min_sum_rows)
+        selection = np.packbits(is_opened.values).tobytes()
+        request = OpenWithheld(epochs.epoch_id, self.aggregator.version, selection)
+        epochs.send_request(epochs.helper_id, request)
+        while self._withheld_share is None:
+            yield math.inf
+        helper_share = np.frombuffer(self._withheld_share, np.uint32)
+        sums.values[is_opened.values] = (self._own_share[is_opened.values] - helper_share).view(
+            "i4"
+        )
+        return sums, is_opened
+
+
+class EvaluationLeader:
+    def __init__(
+        self,
+        environment: Environment,
+        state: ModelState,
+        archive: Archive,
+        epochs: Epochs,
+        round_ids: Iterator[int],
+        propose_record: Callable[[Record], int],
+    ) -> None:
+        self._environment, self._state, self._epochs = environment, state, epochs
+        self._propose_record = propose_record
+        self._job = job = archive.read_job(state.jobs[-1])
+        self._layout = msgspec.msgpack.decode(job.snapshot.broadcast, type=EvaluationTask).layout
+        version, finished = self._layout.settings.version, state.list_finished_evaluations()
+        repeated = [item for item in finished if item.evaluated_version == version]
+        self._same_version = list(
+            map(archive.read_evaluation, repeated[-MAX_COMPARED_EVALUATIONS:])
+        )
+        self._previous = archive.read_evaluation(finished[-1]) if finished else None
+        self._names = {index: name for name, index in job.members.items()}
+        self.participation = ParticipationTracker(environment, state, job)
+        self.participation.open_round(is_waiting_round=True, previous_findings=[])
+        context = SumContext(environment, epochs, self.participation, self._names, lambda _: None)
+        self._round = SumRound(context, next(round_ids))
+        self._sum: CountSum | None = None
+        self._planned: CountPlan
+        self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
+        self._steps = self._run_round()
+
+    def handle_message(self, worker_index: int, message: RoundMessage) -> None:
+        self._round.handle_message(worker_index, message)
+
+    def handle_role_result(self, message: RoleResult) -> None:
+        if self._sum:
+            self._sum.handle_result(message)
+
+    def advance_state(self) -> None:
+        """Do what is due. Raises `TrainingError` if the job cannot continue."""
+        self.deadline = next(self._steps, math.inf)
+
+    def close(self) -> None:
+        self._steps.close()
+
+    def list_epoch_messages(self) -> list[SetHelperKey | OpenRound]:
+        announcement = self._round.announcement if self._round.is_collecting else None
+        return [message for message in (self._epochs.key_message, announcement) if message]
+
+    def get_status(self, job: Job) -> JobStatus:
+        return self.participation.get_status(job, self._round.is_collecting)
+
+    def _run_round(self) -> Steps[None]:
+        environment, layout, plan = self._environment, self._layout, self._job.plan
+        generator = create_secret_generator(environment)
+        vectors = yield from run_task(environment, lambda: create_vectors(layout, generator))
+        while self._epochs.helper_id is None:
+            yield math.inf
+        limits = len(plan.row_ceilings), plan.settings.min_sum_rows
+        self._sum = CountSum(self._epochs, self._state.version, layout, vectors, *limits)
+        request = SumRequest(vectors, UNIT_NORMS, self._plan_sum)
+        _, updates, masking = yield from self._round.run(request, self._sum, generator)
+        is_counted = np.frombuffer(masking.levels, np.uint8).reshape(-1, 2) > 0
+        members = self._list_members(updates, self._planned.row_counts * is_counted)
+        self._require_rows(members)
+        result = self._create_result(members, *(yield from self._sum.open_counts()))
+        self._propose_record(
+            EvaluationCommitted(self._job.job_id, environment.replica_id, updates, masking, result)
+        )
+
+    def _plan_sum(
+        self,
+        summaries: Summaries,
+        key_indexes: Integers,
+        has_screener: bool,
+        generator: np.random.Generator,
+    ) -> CountPlan:
+        plan = self._job.plan
+        self._planned = plan_counts(
+            plan.row_ceilings,
+            plan.settings.min_sum_rows,
+            summaries,
+            key_indexes,
+            has_screener,
+            generator,
+        )
+        counts = zip(summaries.member_indexes.tolist(), summaries.row_counts.tolist(), strict=True)
+        updates = [UpdateRecord(index, 0, 0, b"", tuple(pair)) for index, pair in counts]
+        members = self._list_members(updates, self._planned.row_counts)
+        self._require_rows(members, summaries.row_counts.sum(axis=0))
+        self._require_difference(members)
+        return self._planned
+
+    def _require_rows(self, members: list[MemberCounts], declared: Integers | None = None) -> None:
+        totals = np.sum([member.row_counts for member in members], axis=0)
+        version, min_count = self._layout.settings.version, self._job.plan.settings.min_sum_rows
+        if totals.max() > MAX_TOTAL_ROWS:
+            raise TrainingError(f"an evaluation counts at most {MAX_TOTAL_ROWS:,} rows of a class")
+        if totals.min() >= min_count:
+            return
+        positive, negative = totals if declared is None else declared
+        reason = (
+            f"the members have {positive:,} fraud and {negative:,} legitimate rows that did not "
+            f"train version {version}, and each class needs min_sum_rows={min_count} valid rows; "
+            "evaluate after the members have added new files, and before the next training job"
+        )
+        for status in ("declined", "excluded"):
+            if others := [member for member in members if member.status == status]:
+                names = join_names([member.name for member in others])
+                reason += f"; {status}: {names} ({others[0].name}: {others[0].detail})"
+        raise TrainingError(reason)
+
+    def _require_difference(self, members: list[MemberCounts]) -> None:
+        min_count = self._job.plan.settings.min_sum_rows
+        current = {member.name: member.row_counts for member in members}
+        for earlier in reversed(self._same_version):
+            counts = {member.name: member.row_counts for member in earlier.members}
+            for name, count in zip(CLASS_NAMES, count_differing_rows(counts, current), strict=True):
+                if 0 < count < min_count:
+                    names = [key for key in current if current[key] != counts.get(key, (0, 0))]
+                    raise TrainingError(
+                        f"the members' counts differ from those of job {earlier.job_id} by only "
+                        f"{count} {name} rows ({join_names(names)}), which the difference of the "
+                        f"results would reveal; use `fedauc job report {earlier.job_id}` until "
+                        f"they differ by min_sum_rows={min_count}"
+                    )
+
+    def _list_members(self, updates: list[UpdateRecord], counted: Integers) -> list[MemberCounts]:
+        """`counted` is [len(updates), 2]."""
+        participation, ceilings = self.participation, self._job.plan.row_ceilings
+        members = {name: MemberCounts(name, "missing") for name in sorted(self._job.members)}
+        for name, reason in self.get_status(self._state.jobs[-1]).declined_members.items():
+            members[name] = MemberCounts(name, "declined", detail=reason)
+        for finding in participation.list_refusals():
+            name = self._names[finding.member_index]
+            members[name] = MemberCounts(name, "excluded", detail=finding.reason)
+        for update, row_counts in zip(updates, counted.tolist(), strict=True):
+            name, limits = self._names[update.member_index], ceilings[update.member_index]
+            members[name] = _describe_member(name, update.row_counts, tuple(row_counts), limits)
+        return list(members.values())
+
+    def _create_result(
+        self, members: list[MemberCounts], sums: CountVectors, is_opened: CountVectors
+    ) -> EvaluationResult:
+        layout, job = self._layout, self._job
+        figures = add_weighted_recalls(compute_figures(layout, sums.histograms), sums, is_opened)
+        margin = describe_margin(members, has_ceilings := all(job.plan.row_ceilings))
+        if has_ceilings:
+            ceilings = [job.plan.row_ceilings[job.members[member.name]] for member in members]
+            margin += describe_excess(members, np.array(ceilings))
+        return EvaluationResult(
+            **msgspec.structs.asdict(figures),
+            job_id=job.job_id,
+            model_name=job.model_name,
+            version=layout.settings.version,
+            created_at=self._environment.get_wall_time(),
+            settings=layout.settings,
+            member_count=sum(any(member.row_counts) for member in members),
+            segments={
+                value: compute_figures(layout, sums.segments[:, index])
+                for index, value in enumerate(layout.settings.segment_values)
+            },
+            drift=compute_drift(self._previous, figures) if self._previous else None,
+            members=members,
+            margin=margin,
+        )
+
+
+def _describe_member(
+    name: str, declared: tuple[int, int], counted: tuple[int, int], ceilings: tuple[int, int] | None
+) -> MemberCounts:
+    if not any(declared):
+        detail = "has no row that did not train this version, or fewer than its min_class_rows"
+        return MemberCounts(name, "empty", detail=detail)
+    if ceilings and (declared[0] > ceilings[0] or declared[1] > ceilings[1]):
+        return MemberCounts(name, "excluded", detail="declared more rows than its ceilings")
+    if any(count and not kept for count, kept in zip(declared, counted, strict=True)):
+        detail = "a class was left out, because it or its group had invalid counts"
+        return MemberCounts(name, "excluded", counted, detail)
+    is_limited = ceilings and any(0 < a == b for a, b in zip(declared, ceilings, strict=True))
+    detail = "counted a sample of the size of its ceiling" if is_limited else ""
+    return MemberCounts(name, "counted", counted, detail)

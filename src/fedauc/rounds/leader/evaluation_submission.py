@@ -1,0 +1,110 @@
+"""The records that queue and start an evaluation. It is a trial with one round and no table."""
+
+import msgspec
+from msgspec.structs import replace
+
+from fedauc.evaluation.layout import EvaluationTask, create_layout
+from fedauc.evaluation.validity import UNIT_NORMS, complete_ceilings
+from fedauc.protocol.job import JobSpec
+from fedauc.protocol.operator_messages import SubmitEvaluation
+from fedauc.protocol.promoted_model import encode_stored_model
+from fedauc.protocol.stored_model import create_member_spec
+from fedauc.rounds.state.archive import Archive
+from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.records import JobDescription, JobQueued, JobStarted
+from fedauc.training.contract.interface import Snapshot, TrainingPlan
+
+# The keys that an evaluation takes from the job that trained its version.
+INHERITED_KEYS = ("label", "min_sum_rows", "quorum_fraction", "connect_timeout_seconds")
+LOAD_TIMEOUT_SECONDS = 600.0  # Members score all of their new rows.
+DEADLINE_SECONDS = 900.0
+
+
+def create_evaluation_record(
+    request: SubmitEvaluation, job_id: int, state: ModelState, archive: Archive, wall_time: float
+) -> JobQueued:
+    """Raises `NotFoundError` unless the version exists."""
+    model = archive.read_model(request.settings.version)
+    trained = archive.read_description(archive.find_job(model.version)).settings
+    spec = JobSpec(
+        name="evaluation",
+        model_name=state.name,
+        promote=False,
+        rounds=1,
+        model=model.model_settings.remove_signature(),
+        load_timeout_seconds=LOAD_TIMEOUT_SECONDS,
+        round_deadline_seconds=DEADLINE_SECONDS,
+        **{key: trained[key] for key in INHERITED_KEYS if key in trained},
+    )
+    return JobQueued(
+        job_id=job_id,
+        request_id=request.attempt_id,
+        attempt_id=request.attempt_id,
+        submitted_at=wall_time,
+        settings=msgspec.to_builtins(spec),
+        round_count=1,
+        feature_spec=create_member_spec(model.feature_spec),
+        model_settings=model.model_settings,
+        members=state.list_active_members(),
+        row_ceilings=_list_ceilings(state),
+        evaluation=request.settings,
+        chunk_indexes={},
+        chunk_digests=[],
+        report_chunk_count=0,
+        probe_rows=b"",
+        baseline=None,
+    )
+
+
+def start_evaluation(
+    queued: JobQueued, state: ModelState, archive: Archive, wall_time: float
+) -> JobStarted:
+    assert queued.evaluation is not None
+    model = replace(archive.read_model(queued.evaluation.version), feature_spec=queued.feature_spec)
+    task = EvaluationTask(
+        create_layout(queued.evaluation, model.metrics), encode_stored_model(model)
+    )
+    ceilings = _list_ceilings(state)
+    plan = TrainingPlan(
+        settings=msgspec.convert(queued.settings, JobSpec).get_training_settings(),
+        input_width=queued.feature_spec.input_width,
+        start_version=state.version,
+        row_ceilings=complete_ceilings(ceilings),
+        probe_rows=b"",
+        trained_job_ids=_list_trained_job_ids(state, archive, model.version),
+    )
+    snapshot = Snapshot(
+        weights=b"",
+        broadcast=msgspec.msgpack.encode(task),
+        gradient_norms=UNIT_NORMS,
+        state=b"",
+        pool_entries=b"",
+        pool_versions=[],
+        pool_size=0,
+        pool_mean_age=0.0,
+        coefficients=b"",
+        aggregate=b"",
+        findings=[],
+        is_final=False,
+        is_waiting_round=True,
+    )
+    fields = {name: getattr(queued, name) for name in JobDescription.__struct_fields__}
+    fields |= {"submitted_at": wall_time, "author": msgspec.UNSET, "row_ceilings": ceilings}
+    fields["members"] = state.list_active_members()
+    return JobStarted(**fields, plan=plan, snapshot=snapshot, chunk_indexes={}, chunk_digests=[])
+
+
+def _list_trained_job_ids(state: ModelState, archive: Archive, version: int) -> list[int]:
+    """A member of the version's job may have trained in it, unless its newest update is older."""
+    job, job_ids = archive.find_job(version), [0] * len(state.roster)
+    for index in archive.read_description(job).members.values():
+        if update := state.accepted.get(index):
+            job_ids[index] = (
+                update.job_id if update.base_version < job.start_version else job.job_id
+            )
+    return job_ids
+
+
+def _list_ceilings(state: ModelState) -> list[tuple[int, int] | None]:
+    members = state.list_active_members()
+    return [member.row_ceilings if member.name in members else (0, 0) for member in state.roster]

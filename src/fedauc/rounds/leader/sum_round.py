@@ -1,0 +1,149 @@
+"""One round's sum: it takes the first update of each member, and opens only a screened sum."""
+
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from fedauc.masking.shares import SumShare
+from fedauc.rounds.leader.driver import PhaseTimer, Steps, SumRequest
+from fedauc.rounds.leader.epochs import Epochs
+from fedauc.rounds.leader.masked_sum import MaskedSum
+from fedauc.rounds.leader.participation_tracker import ParticipationTracker
+from fedauc.rounds.messages.environment import Environment
+from fedauc.rounds.messages.worker_messages import (
+    Arrivals,
+    OpenRound,
+    PartialSum,
+    Refusal,
+    RefuseUpdate,
+    RequestUploads,
+    RoundMessage,
+    SumGradients,
+)
+from fedauc.rounds.state.records import Masking, UpdateRecord
+from fedauc.training.contract.interface import OpenedSum
+
+RANGE_FAILURE = "its mask does not match its key, or its values wrap around"
+# After a collection has checked no update for this long, the uploads that it lacks count as lost.
+UPLOAD_SILENCE_SECONDS = 10.0
+
+
+class SumContext(NamedTuple):
+    """What the rounds of one epoch share."""
+
+    environment: Environment
+    epochs: Epochs
+    participation: ParticipationTracker
+    member_names: dict[int, str]  # Of the job's members, by member index.
+    stage_updates: Callable[[list[UpdateRecord]], None]
+
+
+class SumResult(NamedTuple):
+    opened: OpenedSum
+    updates: list[UpdateRecord]
+    masking: Masking
+
+
+class SumRound:
+    def __init__(self, context: SumContext, round_id: int) -> None:
+        self.is_collecting = True
+        self.announcement: OpenRound | None = None  # Once the workers have it.
+        self.timer = PhaseTimer(context.environment)
+        self._context, self._environment, self._round_id = context, context.environment, round_id
+        self._upload_deadline = math.inf
+        self._arrivals: list[tuple[int, Arrivals]] = []  # Not yet added.
+        self._partial_sums: list[SumShare] = []
+
+    def handle_message(self, worker_index: int, message: RoundMessage) -> None:
+        participation = self._context.participation
+        if isinstance(message, Refusal):  # An update expires after its round has ended.
+            if message.is_answered:
+                participation.record_answers([message.member_index])
+            if message.reason is None:
+                participation.record_model_request(message.member_index)
+        if message.round_id != self._round_id:
+            return
+        match message:
+            case Arrivals() if self.is_collecting:
+                self._arrivals.append((worker_index, message))
+            case Refusal(reason=str(reason)):
+                participation.refusals[message.member_index] = reason
+            case PartialSum():
+                self._partial_sums.append(message.data)
+
+    def run(
+        self, request: SumRequest, masked_sum: MaskedSum, generator: np.random.Generator
+    ) -> Steps[SumResult]:
+        """Collect, screen and open. `masked_sum` belongs to `request`; `generator` is secret."""
+        environment, timer = self._environment, self.timer
+        self.announcement = OpenRound(self._round_id, request.vectors)
+        environment.broadcast_message(self.announcement)
+        timer.record_phase("prepare")
+
+        screener_id = yield from self._collect_updates(masked_sum)
+        timer.record_phase("collect")
+
+        summaries, key_indexes = masked_sum.aggregator.summarize_updates()
+        has_screener = self._context.epochs.can_screen_small_groups(screener_id)
+        planned = request.plan_sum(summaries, key_indexes, has_screener, generator)
+        masked_sum.request_screening(planned.plan, planned.screening_request, screener_id)
+        requests = masked_sum.create_sum_requests()
+        for worker_index, message in requests.items():
+            environment.send([worker_index], message)
+        while len(self._partial_sums) < len(requests):
+            yield math.inf
+        updates = masked_sum.list_updates()
+        # The link and the workers are idle until the levels arrive.
+        self._context.stage_updates(updates)
+        while (screening := masked_sum.screening) is None:
+            yield math.inf
+        timer.record_phase("decide")
+
+        environment.send(list(requests), SumGradients(screening.levels))
+        while len(self._partial_sums) < 2 * len(requests) or not masked_sum.is_openable():
+            yield math.inf
+        opened, masking = masked_sum.open_sum(self._partial_sums, generator)
+        timer.record_phase("sum")
+        return SumResult(opened, updates, masking)
+
+    def _collect_updates(self, masked_sum: MaskedSum) -> Steps[int]:
+        """Return the screener's replica ID when the round closes."""
+        participation, epochs = self._context.participation, self._context.epochs
+        while True:
+            self._check_updates(masked_sum)
+            deadline = participation.advance_round() if self.is_collecting else None
+            if deadline is None and (screener_id := epochs.select_screener()) is not None:
+                self.is_collecting = False
+                if not masked_sum.aggregator.is_awaiting_helper():
+                    return screener_id
+            self._request_lost_uploads(masked_sum)
+            yield min(self._upload_deadline, math.inf if deadline is None else deadline)
+
+    def _request_lost_uploads(self, masked_sum: MaskedSum) -> None:
+        now = self._environment.get_monotonic_time()
+        if now >= self._upload_deadline:
+            self._upload_deadline = now + UPLOAD_SILENCE_SECONDS
+            indexes = masked_sum.aggregator.list_unmatched_members().tolist()
+            if indexes and self.is_collecting:
+                names = [self._context.member_names[index] for index in indexes]
+                self._environment.broadcast_message(RequestUploads(names))
+
+    def _check_updates(self, masked_sum: MaskedSum) -> None:
+        participation, aggregator = self._context.participation, masked_sum.aggregator
+        upload_deadline = self._environment.get_monotonic_time() + UPLOAD_SILENCE_SECONDS
+        if self._arrivals:
+            masked_sum.add_arrivals(self._arrivals)
+            self._arrivals = []
+            self._upload_deadline = min(self._upload_deadline, upload_deadline)
+        passed, failed = aggregator.check_updates()
+        if member_indexes := passed.tolist() + failed.tolist():
+            self._upload_deadline = upload_deadline
+            participation.record_answers(member_indexes)
+            participation.record_reports(passed, aggregator.get_row_counts(passed))
+        for member_index in failed.tolist():
+            participation.refusals[member_index] = RANGE_FAILURE
+            name = self._context.member_names[member_index]
+            worker_index, digest = masked_sum.locate_update(member_index)
+            self._environment.send([worker_index], RefuseUpdate(name, digest, RANGE_FAILURE))

@@ -1,0 +1,197 @@
+"""The `JobDriver` of a training job: it runs a `Trainer`'s phases as tasks and on the workers."""
+
+import math
+from collections.abc import Iterator, Mapping
+from concurrent.futures import Future
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.masking.summaries import Summaries
+from fedauc.protocol.operator_messages import Promotion
+from fedauc.rounds.leader.driver import (
+    PhaseTimer,
+    Steps,
+    SumRequest,
+    VersionEvaluation,
+    create_secret_generator,
+    run_task,
+    wait_for_task,
+)
+from fedauc.rounds.messages.environment import Environment
+from fedauc.rounds.messages.worker_messages import (
+    ComputeReference,
+    Evaluate,
+    ReferenceResult,
+    RoundMessage,
+    ScoreCandidates,
+    ShardScores,
+)
+from fedauc.rounds.policy.promotion import (
+    decide_promotion,
+    has_same_interface,
+    list_promotion_chunks,
+)
+from fedauc.rounds.state.archive import Archive
+from fedauc.rounds.state.records import JobStarted
+from fedauc.training.contract.increments import Increments, group_increments
+from fedauc.training.contract.interface import (
+    OpenedSum,
+    ProposedModel,
+    ScreeningPlan,
+    Snapshot,
+    Trainer,
+)
+from fedauc.training.holdout.chunks import Part, get_chunk_part
+
+# About 2,000 rules. A step with all rules of a job could make a worker seem to hang.
+MAX_STEP_INCREMENT_BYTES = 32 << 10
+
+
+class BaseVersion(NamedTuple):
+    """The committed state from which an epoch resumes."""
+
+    version: int
+    snapshot: Snapshot
+    pool_indexes: Mapping[int, int]  # The log index of each version in its pool.
+
+
+class TrainingDriver:
+    def __init__(
+        self,
+        environment: Environment,
+        archive: Archive,
+        job: JobStarted,
+        base: BaseVersion,
+        request_ids: Iterator[int],
+    ) -> None:
+        self._environment, self._archive, self._job = environment, archive, job
+        self._base, self._request_ids = base, request_ids
+        self._snapshot = base.snapshot  # The newest.
+        self._results: dict[int, dict[int, bytes]] = {}  # By open request ID, then by worker index.
+        self._scored_increments: Increments = ()  # Those that the workers' evaluators have.
+        self._trainer: Trainer
+        # These belong to the open round.
+        self._planned: ScreeningPlan
+        self._solver_task: Future[object]
+        self._step: ProposedModel  # Of `_snapshot`.
+        self._score_request_ids: list[int] = []  # Of the newest evaluation, by batch.
+
+    def handle_message(self, worker_index: int, message: RoundMessage) -> None:
+        if isinstance(message, ReferenceResult | ShardScores) and message.round_id in self._results:
+            self._results[message.round_id][worker_index] = message.data
+
+    def load_state(self) -> Steps[None]:
+        environment, job, archive, base = self._environment, self._job, self._archive, self._base
+        if increments := archive.read_increments(base.version, base.snapshot):
+            self._request_scores(b"", increments)  # The workers catch up during the first round.
+        pool = {
+            version: archive.read_snapshot(index).pool_entries
+            for version, index in base.pool_indexes.items()
+        }
+        chunks = yield from archive.read_chunks(
+            (job.chunk_indexes[digest] for digest in job.chunk_digests),
+            lambda chunk: get_chunk_part(chunk) != Part.REPORT,
+        )
+        arguments = job.plan, base.version, base.snapshot, pool, chunks, increments
+        task = partial(environment.engine.create_trainer, *arguments)
+        self._trainer = yield from run_task(environment, task)
+
+    def create_request(self) -> Steps[SumRequest]:
+        environment, trainer = self._environment, self._trainer
+        reference_id, scoring_id = self._open_request(), self._open_request()
+        if request := trainer.create_candidate_request(environment.worker_count):
+            environment.send_to_local_workers(ScoreCandidates(scoring_id, request))
+        tasks = trainer.create_reference_tasks(environment.worker_count)
+        for worker_index, task in enumerate(tasks):
+            environment.send([worker_index], ComputeReference(reference_id, task))
+        scores = yield from self._gather_results(
+            scoring_id, environment.worker_count * bool(request)
+        )
+        problem = yield from run_task(environment, partial(trainer.create_problem, scores))
+        results = yield from self._gather_results(reference_id, len(tasks))
+        generator = create_secret_generator(environment)
+        prepared = yield from run_task(
+            environment, partial(trainer.prepare_round, problem, generator, results)
+        )
+        self._solver_task = environment.start_task(partial(trainer.prepare_step, problem))
+
+        def plan_sum(
+            summaries: Summaries,
+            key_indexes: NDArray[np.int64],
+            has_screener: bool,
+            generator: np.random.Generator,
+        ) -> ScreeningPlan:
+            arguments = summaries, key_indexes, has_screener, generator
+            self._planned = trainer.plan_sum(prepared, *arguments)
+            return self._planned
+
+        return SumRequest(prepared.vectors, self._snapshot.gradient_norms, plan_sum)
+
+    def apply_sum(self, opened: OpenedSum, timer: PhaseTimer) -> Steps[Snapshot]:
+        environment, trainer = self._environment, self._trainer
+        solver = yield from wait_for_task(self._solver_task)
+        self._step = yield from run_task(
+            environment, partial(trainer.apply_step, self._planned, solver, opened)
+        )
+        timer.record_phase("step")
+        self._request_scores(self._step.weights, self._step.increments)
+        task = partial(trainer.create_snapshot, self._step)
+        self._snapshot = yield from run_task(environment, task)
+        timer.record_phase("snapshot")
+        return self._snapshot
+
+    def evaluate_version(self) -> Steps[VersionEvaluation]:
+        snapshot, environment, promotion = self._snapshot, self._environment, None
+        if snapshot.weights not in (self._step.weights, b""):  # Validation selected other weights.
+            self._request_scores(snapshot.weights, ())
+        shard_scores = []
+        for request_id in self._score_request_ids:
+            shard_scores += yield from self._gather_results(request_id, environment.worker_count)
+        keeps_threshold = self._job.baseline is not None and self._job.baseline.has_alert_threshold
+        task = partial(environment.engine.compute_metrics, shard_scores, keeps_threshold)
+        metrics = yield from wait_for_task(environment.start_evaluation_task(task))
+        if snapshot.is_final:
+            promotion = yield from self._decide_promotion(snapshot, shard_scores, metrics.auc)
+        return VersionEvaluation(metrics, promotion)
+
+    def _decide_promotion(
+        self, snapshot: Snapshot, shard_scores: list[bytes], auc: float
+    ) -> Steps[Promotion]:
+        job, archive, digests = self._job, self._archive, list_promotion_chunks(self._job)
+        chunks = yield from archive.read_chunks(job.chunk_indexes[digest] for digest in digests)
+        stored = dict(zip(digests, chunks, strict=True)), has_same_interface(job, archive)
+        task = partial(decide_promotion, job, *stored, snapshot, shard_scores, auc)
+        return (yield from run_task(self._environment, task))
+
+    def _request_scores(self, weights: bytes, increments: Increments) -> None:
+        """Start an evaluation, which replaces the previous one."""
+        previous, self._scored_increments = self._scored_increments, increments
+        if not increments:
+            self._request_batches(weights, 0, ())
+        start = len(previous) if increments[:-1] == previous else 0
+        for group in group_increments(increments[start:], MAX_STEP_INCREMENT_BYTES):
+            start += len(group)
+            self._request_batches(b"", start, group)
+
+    def _request_batches(self, weights: bytes, count: int, increments: Increments) -> None:
+        for request_id in self._score_request_ids:
+            self._results.pop(request_id, None)
+        batch_count = self._environment.count_chunk_batches(len(self._job.chunk_digests))
+        self._score_request_ids = [self._open_request() for _ in range(batch_count)]
+        for batch_index, request_id in enumerate(self._score_request_ids):
+            message = Evaluate(request_id, weights, batch_index, count, increments)
+            self._environment.send_to_local_workers(message)
+
+    def _open_request(self) -> int:
+        self._results[request_id := next(self._request_ids)] = {}
+        return request_id
+
+    def _gather_results(self, request_id: int, worker_count: int) -> Steps[list[bytes]]:
+        """Return the results of the first `worker_count` workers, and close the request."""
+        while len(self._results[request_id]) < worker_count:
+            yield math.inf
+        results = self._results.pop(request_id)
+        return [results[index] for index in range(worker_count)]

@@ -1,0 +1,1 @@
+"""The rules for admission, quorums, deadlines, members' outcomes and promotion."""

@@ -1,0 +1,1 @@
+"""A worker's state machines: they take members' updates and deliver versions."""

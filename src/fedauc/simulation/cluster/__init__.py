@@ -1,0 +1,1 @@
+"""A deployment on this machine, the job on it, and the faults injected into it."""

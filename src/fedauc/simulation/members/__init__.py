@@ -1,0 +1,1 @@
+"""Production members with a scenario's delays, attacks and faults around them."""

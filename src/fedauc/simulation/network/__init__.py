@@ -1,0 +1,1 @@
+"""Delays, limited capacity and partitions between the local processes."""

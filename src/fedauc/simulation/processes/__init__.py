@@ -1,0 +1,1 @@
+"""Starts, measures and ends a simulation's child processes."""

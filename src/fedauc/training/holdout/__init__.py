@@ -1,0 +1,1 @@
+"""The coordinator's held-out rows: their stored chunks, and the scores of those."""
