@@ -18,8 +18,9 @@ from sklearn.metrics import roc_auc_score
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.api import load_model, predict_table
 from fedauc.evaluation.counts import CountUpdate, count_rows
-from fedauc.evaluation.figures import HOSTILE_SHARE, compute_figures
+from fedauc.evaluation.figures import HOSTILE_SHARE, compute_figures, describe_excess
 from fedauc.evaluation.layout import EvaluationSettings, Layout, create_layout
+from fedauc.evaluation.result import MemberCounts
 from fedauc.simulation.ceilings import compute_row_ceilings
 from testing.count_sums import create_rows, get_counts, sum_counts
 
@@ -40,6 +41,19 @@ def create_false_counts(
         histogram[histogram.argmax()] += removed.sum()
         histogram -= removed.astype(np.int32)
     return update
+
+
+def inflate_without_warning(
+    counts: np.ndarray, ceilings: np.ndarray, hostile: np.ndarray
+) -> np.ndarray:
+    """Return `counts` with the largest share of the hostile ceilings that raises no warning."""
+    for share in np.geomspace(1, 0.01, 100):
+        inflated = counts.copy()
+        inflated[hostile] = share * ceilings[hostile]
+        members = [MemberCounts("", "counted", tuple(pair)) for pair in inflated.tolist()]
+        if not describe_excess(members, ceilings):
+            return inflated
+    return counts
 
 
 def measure_seed(
@@ -67,9 +81,11 @@ def measure_seed(
     changes = {"None, against the pooled scores": honest - [roc_auc_score(labels, pooled), recall]}
     hostile = generator.choice(len(sizes), round(HOSTILE_SHARE * len(sizes)), replace=False)
     shares = histograms / histograms.sum(axis=1, keepdims=True)
+    inflated = inflate_without_warning(counts, np.array(ceilings), hostile)
     for name, declared, factors in [
         ("False scores", counts, [0]),
         ("Also negative counts", counts, NEGATIVE_FACTORS),
+        ("False scores of as many rows as raise no warning", inflated, [0]),
         ("False scores of as many rows as the ceilings", np.array(ceilings), [0]),
         ("Also negative counts, at the ceilings", np.array(ceilings), NEGATIVE_FACTORS),
     ]:

@@ -25,7 +25,31 @@ Options without numbers were rejected without a run.
 Forty seeds of the deterministic simulator had 65 evaluations and 185 elections, and no violation.
 
 An independent model tester found errors of at most 6e-5 under failover, overlapping exports, CSV, Delta and absent members. It found two misses of the goal of 2e-4, both from ties
-within a bin: 3.8e-3 with nearly constant columns, and 2.3e-4 with 96 rows. `max_auc_error` now states the bound. It is about 2.3e-4 on ordinary scores, so the command prints it only above 1e-3.
+within a bin: 3.8e-3 with nearly constant columns, and 2.3e-4 with 96 rows. `max_auc_error` now states the bound.
+
+## Nearly equal scores
+
+The AUC must be within 2e-4 for any scores. The tester's miss came from members' scores that were crowded where the held-out scores were not.
+
+| Option | Result |
+|---|---|
+| Edges at the quantiles of the version's held-out scores | Rejected without a run. They cannot know where a broken feed puts the members' scores |
+| More fixed bins | Rejected without a run. An update of 4 MiB holds bins of about 2e-5, and float32 scores differ by 1e-7 |
+| Count sketches of the pairs within a bin | Rejected without a run. The error is random and heavy-tailed, and the screener could not validate the counts |
+| **The members count again under finer bins** | Chosen. A refinement is a new epoch of the same round, whose key carries the new edges. So it needs no record and no new message, and only the last pass's updates are accepted |
+
+Edges are spaced by the rank of a float32 value, so a bin of one value is an exact tie, and adds nothing to the bound. The first layout has twice the bins, so that ordinary scores need one pass.
+The scores below are those of `tests/evaluation/test_refinement.py`: 1 to 3,000 clusters of widths from 0 to 0.1, with the fraud rows at the top of each.
+
+| Added edges per refinement; segments | Seeds | Errors over 2e-4: first pass | Last pass | Largest last error |
+|---|---|---|---|---|
+| 8,192; none | 100 to 599 | 415 of 500 | 3 | 2.3e-4 |
+| **32,768**; none | 100 to 599 | 415 of 500 | 0 | 1.95e-4 |
+| The same, on unused seeds | 1000 to 1999 | 817 of 1,000 | 0 | 1.93e-4 |
+| 10,087; 8 | 1000 to 1299 | 233 of 300 | 0 | 1.6e-4 |
+| 2,006; 32 | 1000 to 1299 | 233 of 300 | 21 | 2.7e-3 |
+
+Every segment has the same bins, and an update is limited to 4 MiB. So the last row misses, and `max_auc_error` says so.
 
 ## Limits
 

@@ -14,7 +14,7 @@ from fedauc.protocol.member_messages import Assignment, RoundModel
 from fedauc.protocol.operator_messages import SubmitEvaluation
 from fedauc.replication.contract.interface import EntryUnavailableError
 from fedauc.rounds.leader.evaluation_submission import create_evaluation_record
-from fedauc.rounds.state.records import EvaluationCommitted, JobStarted, decode_record
+from fedauc.rounds.state.records import EvaluationCommitted, decode_record
 from fedauc.training.contract.payload import LocalUpdate
 from testing.count_sums import create_rows, get_counts
 from testing.deterministic.cluster import Cluster
@@ -29,42 +29,34 @@ def count_member_rows(
     layout: Layout, member_index: int, row_counts: tuple[int, int]
 ) -> LocalUpdate:
     labels = np.arange(sum(row_counts)) < row_counts[0]
-    rows = create_rows(labels, np.random.default_rng(member_index).normal(1 + labels))
+    scale = 1 if layout.settings.version % 2 else 1e-5  # Nearly equal scores need a refinement.
+    rows = create_rows(labels, 1 + scale * np.random.default_rng(member_index).normal(labels))
     return count_rows(layout, rows._replace(segment_indexes=np.arange(len(labels)) % 2), None)
 
 
 class EvaluationWorkload(SystemWorkload):
     def __init__(self, cluster: Cluster, uses_real_engine: bool) -> None:
         super().__init__(cluster, uses_real_engine)
-        # By job ID and member index. A member masks the same object again in each epoch.
-        self._updates: dict[tuple[int, int], LocalUpdate] = {}
+        # By job ID, member index and edges. A member masks the same object again in each epoch.
+        self._updates: dict[tuple[int, int, bytes], LocalUpdate] = {}
+        self._layouts: dict[int, dict[bytes, Layout]] = {}  # By job ID and edges.
         for member in self._members:
             member._compute_update = partial(self._compute_update, member._compute_update)
 
     def check_results(self) -> None:
         super().check_results()
-        layouts = {}
+        counts = self._cluster.counts
         for entry in self._cluster.checker.committed:
-            record = decode_record(entry.data)
-            if isinstance(record, JobStarted) and record.evaluation:
-                layouts[record.job_id] = _decode_layout(record.snapshot.broadcast)
-            elif isinstance(record, EvaluationCommitted):
-                self._cluster.counts["evaluation"] += 1
-                self._cluster.counts["excluded from an evaluation"] += self._check_result(
-                    record, layouts[record.job_id]
-                )
-
-    def _check_result(self, record: EvaluationCommitted, layout: Layout) -> bool:
-        """Return whether a member was excluded, as after a second payload with other counts."""
-        histograms, result = np.zeros((2, layout.bin_count), np.int64), record.result
-        for update in record.updates:
-            counted = result.members[update.member_index].row_counts
-            counts = count_member_rows(layout, update.member_index, update.row_counts)
-            histograms += get_counts(layout, counts).histograms * np.sign(counted)[:, None]  # type: ignore[arg-type]
-        expected = compute_figures(layout, histograms)
-        if (result.auc, result.fraud_row_count) != (expected.auc, expected.fraud_row_count):
-            raise ViolationError(f"job {record.job_id} did not sum exactly its listed updates")
-        return any(member.status == "excluded" for member in result.members)
+            if not isinstance(record := decode_record(entry.data), EvaluationCommitted):
+                continue
+            layouts = self._layouts[record.job_id].values()
+            if not any(_is_sum_of_updates(record, layout) for layout in layouts):
+                raise ViolationError(f"job {record.job_id} did not sum exactly its listed updates")
+            counts["evaluation"] += 1
+            counts["refined evaluation"] += len(layouts) > 1
+            # As after a second payload with other counts.
+            statuses = [member.status for member in record.result.members]
+            counts["excluded from an evaluation"] += "excluded" in statuses
 
     def _compute_update(
         self, compute_gradients: ComputeUpdate, assignment: Assignment, model: RoundModel
@@ -74,8 +66,10 @@ class EvaluationWorkload(SystemWorkload):
         index = assignment.plan.member_index
         row_counts = self._consortium.enrollments[index].row_ceilings
         assert model.broadcast and row_counts
-        update = count_member_rows(_decode_layout(model.broadcast), index, row_counts)
-        return self._updates.setdefault((model.job_id, index), update)
+        layout = msgspec.msgpack.decode(model.broadcast, type=EvaluationTask).layout
+        self._layouts.setdefault(model.job_id, {})[layout.edges] = layout
+        update = count_member_rows(layout, index, row_counts)
+        return self._updates.setdefault((model.job_id, index, layout.edges), update)
 
     def _run_operator_step(self, host: CoordinatorHost) -> None:
         coordinator, model = host.coordinator, host.coordinator.get_model()
@@ -98,5 +92,11 @@ class EvaluationWorkload(SystemWorkload):
         host.handle_change()
 
 
-def _decode_layout(broadcast: bytes) -> Layout:
-    return msgspec.msgpack.decode(broadcast, type=EvaluationTask).layout
+def _is_sum_of_updates(record: EvaluationCommitted, layout: Layout) -> bool:
+    histograms, result = np.zeros((2, layout.bin_count), np.int64), record.result
+    for update in record.updates:
+        counted = result.members[update.member_index].row_counts
+        counts = count_member_rows(layout, update.member_index, update.row_counts)
+        histograms += get_counts(layout, counts).histograms * np.sign(counted)[:, None]  # type: ignore[arg-type]
+    expected = compute_figures(layout, histograms)
+    return (result.auc, result.fraud_row_count) == (expected.auc, expected.fraud_row_count)

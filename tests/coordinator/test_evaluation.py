@@ -151,6 +151,25 @@ def test_changed_amounts_are_drift(cluster, first_day):
     assert evaluate(cluster.client).drift.population_stability_index > 0.05
 
 
+@pytest.mark.parametrize("segment_count", [0, 32])
+def test_nearly_constant_columns_give_the_pooled_auc(cluster, first_day, segment_count):
+    first_row, tables = first_day.drop_null()[:1], []
+    for source, (table, _) in list(cluster.new_days.items())[:-1]:
+        signal = np.random.default_rng(len(table) + len(tables)).normal(table["label"].to_numpy())
+        amounts = first_row["amount"][0].as_py() * (1 + 1e-4 * signal)
+        constants = first_row.take(np.zeros(len(table), int)).drop_columns(["label", "amount"])
+        tables.append(constants.append_column("label", table["label"]))
+        tables[-1] = tables[-1].append_column("amount", pa.array(amounts))
+        pq.write_table(tables[-1], source / "day_1.parquet")
+    values = list(map(str, range(segment_count)))
+    result = evaluate(cluster.client, 4, by="channel" if values else None, values=values)
+    labels, scores = score_rows(cluster, pa.concat_tables(tables), 4)
+    expected = roc_auc_score(labels, scores)
+    assert abs(expected - 0.5) > 0.1 and np.ptp(scores) < 1e-3
+    assert result.auc == pytest.approx(expected, abs=2e-4)
+    assert result.max_auc_error <= 2e-4
+
+
 def test_other_column_needs_consent(cluster, first_day):
     with pytest.raises(JobError, match="no consent to the column 'desk'"):
         evaluate(cluster.client, by="desk", values=["0", "1"])

@@ -82,7 +82,7 @@ def test_auc_error_is_within_its_stated_maximum(scale):
     figures = compute_figures(layout, get_counts(layout, count_rows(layout, rows, None)).histograms)
     error = abs(figures.auc - roc_auc_score(labels, rows.scores))
     assert error <= figures.max_auc_error
-    assert (error > 2e-4) == (figures.max_auc_error > 2e-3) == (scale < 1)
+    assert (error > 2e-4) == (figures.max_auc_error > 2e-4) == (scale < 1)
 
 
 def test_no_difference_of_opened_counts_has_too_few_rows():

@@ -4,9 +4,8 @@ from fedauc.algorithms.thresholds import ALERT_RATE
 from fedauc.cli.options import print_table
 from fedauc.cli.progress import MAX_LISTED_MEMBERS
 from fedauc.errors import escape_text
+from fedauc.evaluation.refinement import MAX_AUC_ERROR
 from fedauc.evaluation.result import EvaluationResult, Figures
-
-MIN_PRINTED_AUC_ERROR = 1e-3  # The maximum is usually 0.0002, and the error a tenth of it.
 
 
 def print_evaluation(result: EvaluationResult) -> None:
@@ -17,7 +16,7 @@ def print_evaluation(result: EvaluationResult) -> None:
         f"AUC {result.auc:.4f}  recall {result.recall_at_0_1_percent:.3f} at 0.1% false positives "
         f"and {result.recall_at_1_percent:.3f} at 1%"
     )
-    if (error := result.max_auc_error or 0) > MIN_PRINTED_AUC_ERROR:
+    if (error := result.max_auc_error or 0) > MAX_AUC_ERROR:
         print(f"rows in one bin count as ties, which changes the AUC by at most {error:.4f}")
     if drift := result.drift:
         print(

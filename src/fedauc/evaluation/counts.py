@@ -34,13 +34,10 @@ class ScoredRows(NamedTuple):
 
 @dataclass(slots=True)
 class CountUpdate(LocalUpdate):
-    """Its `gradients` are int32 counts. It is also the `LocalTrainer` of its job."""
+    """Its `gradients` are int32 counts."""
 
     def encode_gradients(self, codec: UpdateCodec, rounding_seed: int) -> NDArray[np.int32]:
         return self.gradients.view(np.int32).copy()  # The caller masks it in place.
-
-    def compute_update(self, broadcast: bytes, base_version: int) -> LocalUpdate:
-        return self
 
 
 def compute_sample_steps(row_counts: NDArray[np.int64]) -> NDArray[np.int64]:

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from fedauc.algorithms.thresholds import ALERT_RATE
 from fedauc.evaluation.counts import join_limbs
 from fedauc.evaluation.layout import CountVectors, Layout
+from fedauc.evaluation.refinement import compute_tie_errors
 from fedauc.evaluation.result import (
     AlertFigures,
     Drift,
@@ -43,13 +44,13 @@ def compute_figures(layout: Layout, histograms: Counts) -> Figures:
         return float((tails[0, index + 1] + share * counts[0, index]) / positive)
 
     pair_count = float(counts[1] @ (tails[0, 1:] + counts[0] / 2))
-    tied_count = float(counts[0] @ counts[1])
+    max_error = float(compute_tie_errors(layout, -np.diff(tails, axis=1)).sum())
     alert_counts = tails[:, layout.first_alert_bins].T.tolist()
     return Figures(
         fraud_row_count=positive or None,
         legitimate_row_count=negative or None,
         auc=pair_count / (positive * negative) if has_classes else None,
-        max_auc_error=tied_count / (2 * positive * negative) if has_classes else None,
+        max_auc_error=max_error if has_classes else None,
         recall_at_0_1_percent=compute_recall(1000),
         recall_at_1_percent=compute_recall(100),
         thresholds=[

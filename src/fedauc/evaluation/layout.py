@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.thresholds import Threshold
 
-SPACED_EDGE_COUNT = 2048
+SPACED_EDGE_COUNT = 4096  # Ordinary scores then need no `refinement`.
 RANGE_MARGIN = 0.5  # Of the held-out scores' range, on each side.
 MAX_SEGMENT_COUNT = 32
 # An amount sum is a fixed-point number in several limbs, so that no coordinate's sum wraps around.
@@ -49,6 +49,12 @@ class Layout(msgspec.Struct, frozen=True, dict=True):
     @property
     def segment_count(self) -> int:
         return len(self.settings.segment_values)
+
+    @cached_property
+    def edge_ranks(self) -> NDArray[np.int64]:
+        """The edges, between -inf and inf. Consecutive float32 values have consecutive ranks."""
+        edges = np.array([-np.inf, *np.frombuffer(self.edges, np.float32), np.inf], np.float32)
+        return np.abs(edges).view(np.int32).astype(np.int64) * np.sign(edges).astype(np.int64)
 
     @cached_property
     def first_alert_bins(self) -> NDArray[np.intp]:
@@ -97,8 +103,13 @@ def create_layout(settings: EvaluationSettings, metrics: Metrics) -> Layout:
     return Layout(settings, np.unique(np.array(edges, np.float32)).tobytes(), metrics.thresholds)
 
 
+def convert_from_ranks(ranks: NDArray[np.int64]) -> NDArray[np.float32]:
+    """The inverse of `Layout.edge_ranks`."""
+    return np.abs(ranks).astype(np.int32).view(np.float32) * np.sign(ranks).astype(np.float32)
+
+
 class EvaluationTask(msgspec.Struct, frozen=True):
-    """The broadcast of an evaluation's only round."""
+    """The broadcast of an evaluation's only round. Each refinement repeats that round."""
 
     layout: Layout
-    model: bytes  # An encoded `StoredModel`.
+    model: bytes = b""  # An encoded `StoredModel`. Members keep their scores for a refinement.

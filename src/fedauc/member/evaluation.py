@@ -1,6 +1,6 @@
 """Scores the rows that did not train a version, within the member's consent, and counts them."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -26,7 +26,7 @@ from fedauc.data.storage.sources import create_empty_source_error, list_source_f
 from fedauc.data.tables.reading import open_table, report_read_errors
 from fedauc.deployment.config import MemberConfig
 from fedauc.evaluation.counts import CountUpdate, ScoredRows, count_rows
-from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask
+from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask, Layout
 from fedauc.member.consent import CONSENT_FILE, ConsentError, check_job_settings, load_consent
 from fedauc.member.trained_rows import load_trained_rows
 from fedauc.protocol.promoted_model import decode_stored_model
@@ -37,8 +37,21 @@ Hashes = NDArray[np.uint64]
 _NO_ROWS = ScoredRows(*(np.empty(0, dtype) for dtype in (np.bool_, np.float32, np.intp, float)))
 
 
+class RowCounter:
+    """The `LocalTrainer` of an evaluation. It keeps the scores, because a layout can be refined."""
+
+    def __init__(self, count_under: Callable[[Layout], CountUpdate], layout: Layout) -> None:
+        self._count_under, self._layout = count_under, layout
+        self.update = count_under(layout)
+
+    def compute_update(self, broadcast: bytes, base_version: int) -> CountUpdate:
+        if (layout := decode_strictly(broadcast, EvaluationTask).layout) != self._layout:
+            self._layout, self.update = layout, self._count_under(layout)
+        return self.update
+
+
 class CountedRows(NamedTuple):
-    update: CountUpdate
+    counter: RowCounter
     columns: list[str]
     checksum: str  # Of the checksums of the files that were read.
 
@@ -70,8 +83,9 @@ def count_untrained_rows(
     rows, hashes = _join_rows(parts)
     if model.feature_spec.id_column:
         rows = rows.take_rows(_select_distinct_rows(hashes, rows.labels))
-    update = count_rows(task.layout, rows, plan.row_ceilings, config.min_class_rows)
-    return CountedRows(update, reader.columns, xxh3_128_hexdigest("".join(new_files).encode()))
+    limits = plan.row_ceilings, config.min_class_rows
+    counter = RowCounter(lambda layout: count_rows(layout, rows, *limits), task.layout)
+    return CountedRows(counter, reader.columns, xxh3_128_hexdigest("".join(new_files).encode()))
 
 
 class _RowReader:

@@ -1,10 +1,12 @@
 """The leader's side of an evaluation: one `SumRound`, whose result ends the job.
 
 Like a `JobLeader`, it serves one epoch and is built from committed state alone. It adds no version.
+Only a `Refinement` passes from one epoch to the next, and a new leader starts without it.
 """
 
 import math
 from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -18,6 +20,7 @@ from fedauc.evaluation.figures import (
     describe_margin,
 )
 from fedauc.evaluation.layout import CountVectors, EvaluationTask, Layout
+from fedauc.evaluation.refinement import MAX_REFINEMENT_COUNT, refine_layout
 from fedauc.evaluation.result import EvaluationResult, MemberCounts
 from fedauc.evaluation.validity import UNIT_NORMS, CountPlan, create_vectors, plan_counts
 from fedauc.masking.codec import UpdateCodec
@@ -43,6 +46,17 @@ from fedauc.training.contract.interface import OpenedSum, TrainingError
 
 MAX_COMPARED_EVALUATIONS = 64  # The newest ones of the same version.
 MAX_TOTAL_ROWS = 2**31 - 1  # Of a class. The sum of more could wrap around.
+
+
+class Refinement(NamedTuple):
+    """The bins were too wide, so the next epoch repeats the round under `layout`."""
+
+    layout: Layout
+    coarse_record: EvaluationCommitted  # The result so far. Its updates are not accepted.
+    number: int  # From 1.
+
+    def encode_broadcast(self) -> bytes:
+        return msgspec.msgpack.encode(EvaluationTask(self.layout))
 
 
 class CountSum(MaskedSum):
@@ -100,16 +114,22 @@ class EvaluationLeader:
         epochs: Epochs,
         round_ids: Iterator[int],
         propose_record: Callable[[Record], int],
+        refinement: Refinement | None,
+        start_refinement: Callable[[Refinement], None],
     ) -> None:
         self._environment, self._state, self._epochs = environment, state, epochs
-        self._propose_record = propose_record
+        self._propose_record, self._start_refinement = propose_record, start_refinement
         self._job = job = archive.read_job(state.jobs[-1])
         self._layout = msgspec.msgpack.decode(job.snapshot.broadcast, type=EvaluationTask).layout
+        self._refinement = refinement
         version, finished = self._layout.settings.version, state.list_finished_evaluations()
         repeated = [item for item in finished if item.evaluated_version == version]
         self._same_version = list(
             map(archive.read_evaluation, repeated[-MAX_COMPARED_EVALUATIONS:])
         )
+        if refinement:
+            self._layout = refinement.layout
+            self._same_version.append(refinement.coarse_record.result)
         self._previous = archive.read_evaluation(finished[-1]) if finished else None
         self._names = {index: name for name, index in job.members.items()}
         self.participation = ParticipationTracker(environment, state, job)
@@ -119,7 +139,7 @@ class EvaluationLeader:
         self._sum: CountSum | None = None
         self._planned: CountPlan
         self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
-        self._steps = self._run_round()
+        self._steps = self._run_evaluation()
 
     def handle_message(self, worker_index: int, message: RoundMessage) -> None:
         self._round.handle_message(worker_index, message)
@@ -142,7 +162,26 @@ class EvaluationLeader:
     def get_status(self, job: Job) -> JobStatus:
         return self.participation.get_status(job, self._round.is_collecting)
 
-    def _run_round(self) -> Steps[None]:
+    def _run_evaluation(self) -> Steps[None]:
+        refinement = self._refinement
+        try:
+            record, sums = yield from self._run_round()
+        except TrainingError:
+            # For example, a small member has left, and a second sum would reveal its scores.
+            active_indexes = set(self._state.list_active_members().values())
+            if not refinement or not active_indexes.issuperset(
+                update.member_index for update in refinement.coarse_record.updates
+            ):
+                raise
+            self._propose_record(refinement.coarse_record)
+            return
+        number = refinement.number + 1 if refinement else 1
+        if number <= MAX_REFINEMENT_COUNT and (layout := refine_layout(self._layout, sums)):
+            self._start_refinement(Refinement(layout, record, number))
+        else:
+            self._propose_record(record)
+
+    def _run_round(self) -> Steps[tuple[EvaluationCommitted, CountVectors]]:
         environment, layout, plan = self._environment, self._layout, self._job.plan
         generator = create_secret_generator(environment)
         vectors = yield from run_task(environment, lambda: create_vectors(layout, generator))
@@ -155,10 +194,9 @@ class EvaluationLeader:
         is_counted = np.frombuffer(masking.levels, np.uint8).reshape(-1, 2) > 0
         members = self._list_members(updates, self._planned.row_counts * is_counted)
         self._require_rows(members)
-        result = self._create_result(members, *(yield from self._sum.open_counts()))
-        self._propose_record(
-            EvaluationCommitted(self._job.job_id, environment.replica_id, updates, masking, result)
-        )
+        sums, is_opened = yield from self._sum.open_counts()
+        result, job_id = self._create_result(members, sums, is_opened), self._job.job_id
+        return EvaluationCommitted(job_id, environment.replica_id, updates, masking, result), sums
 
     def _plan_sum(
         self,

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from typing import Literal, Protocol
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from fedauc.errors import FedaucError, describe_error
 from fedauc.protocol.audit import Author
@@ -19,7 +20,7 @@ from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
 from fedauc.replication.contract.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.leader.epochs import Epochs
-from fedauc.rounds.leader.evaluation_leader import EvaluationLeader
+from fedauc.rounds.leader.evaluation_leader import EvaluationLeader, Refinement
 from fedauc.rounds.leader.job_leader import JobLeader
 from fedauc.rounds.leader.report_collector import ReportCollector
 from fedauc.rounds.leader.submission import QueuedStart, create_announcement
@@ -92,6 +93,7 @@ class ModelRuntime:
         self._is_epoch_unused = False  # Started for an announced job, and has had no `JobLeader`.
         self._abort: JobAborted | None = None
         self._repetition: tuple[RoundRepeated, float] | None = None  # And when it was applied.
+        self._refinement: Refinement | None = None  # Of the evaluation that `_epochs` serves.
 
     def get_deadline(self) -> float:
         if self._leader is None:
@@ -155,7 +157,7 @@ class ModelRuntime:
                 self._leader.handle_role_result(message)
 
     def end_term(self) -> None:
-        self._abort, self._deadline = None, math.inf
+        self._abort, self._refinement, self._deadline = None, None, math.inf
         self._reports, self._epochs = ReportCollector(0), Epochs(self._environment, 0)
         self.stop_rounds()
 
@@ -226,9 +228,13 @@ class ModelRuntime:
 
     def _start_epoch(self, job_id: int) -> None:
         if self._epochs.job_id != job_id:
-            self._epochs = Epochs(self._environment, job_id)
+            self._epochs, self._refinement = Epochs(self._environment, job_id), None
         index = self.state.job_state.repetition_index if self.state.get_running_job() else 0
         self._epochs.repeated_model = self.feed.create_model(index) if index else None
+        if self._refinement:
+            model = self.feed.create_model(self.state.job_state.snapshot_index)
+            broadcast = self._refinement.encode_broadcast()
+            self._epochs.repeated_model = model and replace(model, broadcast=broadcast)
         self._epochs.start_epoch((self._proposer.serving_term, next(self._proposer.round_ids)))
         self._is_epoch_unused = True
 
@@ -238,7 +244,7 @@ class ModelRuntime:
         self._is_epoch_unused = False
         inputs = self._environment, self.state, self.archive, self._epochs, self._proposer.round_ids
         leader = (
-            EvaluationLeader(*inputs, self._propose_record)
+            EvaluationLeader(*inputs, self._propose_record, self._refinement, self._refine_bins)
             if job.evaluated_version
             else JobLeader(
                 *inputs, self._propose_record, self.feed.stage_updates, self._prepare_review
@@ -249,6 +255,9 @@ class ModelRuntime:
             leader.participation.record_repetition(*self._repetition)
         leader.participation.add_subscribers(self.feed.list_subscribers())
         return leader
+
+    def _refine_bins(self, refinement: Refinement) -> None:
+        self._refinement, self._epochs.is_broken = refinement, True
 
     def _run_rounds(self, job: Job) -> None:
         try:
@@ -267,7 +276,7 @@ class ModelRuntime:
             if not isinstance(error, FedaucError):
                 logger.exception("job %d failed", job.job_id)
             self.abort_job(job.job_id, "failed", describe_error(error))
-        if self.has_pending_abort():
+        if self.has_pending_abort() or self._epochs.is_broken:
             self._deadline = -math.inf
 
     def _check_deadlines(self, job: Job) -> None:
