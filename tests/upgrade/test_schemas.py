@@ -19,6 +19,7 @@ def test_no_stored_or_wire_struct_refuses_a_setting_of_another_release():
     ("text", "message"),
     [
         ("local_steps = 2", "`local_steps` was removed"),
+        ("holdout_source = 'members'", "`holdout_source` is not supported.*set `holdout`"),
         ("max_update_age = 2\nfinal_update_age = 1", "max_update_age` was.*final_update_age` was"),
         ("[screening]\nwork_audit = false", "`screening.work_audit` was removed"),
         ("[model]\nhidden_size = [4]", "unknown field `model.hidden_size`"),

@@ -101,14 +101,20 @@ def load_job_spec(path: Path) -> JobSpec:
 def convert_settings(fields: dict[str, Any], settings_type: type[Settings]) -> Settings:
     """Raise `msgspec.ValidationError` for an invalid value or an unknown key."""
     settings = msgspec.convert(fields, settings_type)
-    if problems := [
-        f"key `{key}` was removed after fedauc 0.1.0; delete it (see CHANGELOG.md)"
-        if key in _REMOVED_KEYS
-        else f"unknown field `{key}`"
-        for key, _ in find_unknown_fields(fields, settings)
-    ]:
+    if problems := [_describe_unknown_key(key) for key, _ in find_unknown_fields(fields, settings)]:
         raise msgspec.ValidationError("; ".join(problems))
     return settings
+
+
+def _describe_unknown_key(key: str) -> str:
+    if key in _REMOVED_KEYS:
+        return f"key `{key}` was removed after fedauc 0.1.0; delete it (see CHANGELOG.md)"
+    if key == "holdout_source":
+        return (
+            "`holdout_source` is not supported: a job cannot hold out rows at the members; "
+            "delete the key, and set `holdout` to a labelled table that the operator holds"
+        )
+    return f"unknown field `{key}`"
 
 
 def validate_job_spec(spec: JobSpec) -> JobSpec:
