@@ -22,14 +22,14 @@ Each fix has a test, except the last.
 | A job of one round failed with a false reason under generous row ceilings | The message predated the rule that leaves a sum with too little noise closed | It names that cause |
 
 Afterwards, 1,200 random sequences of contradictory messages to the leader and the helper found nothing else
-(`tests/rounds/test_message_sequences.py` runs a few).
+(`tests/rounds/worker/test_ingest.py` runs a few).
 
 ### Tests that changed with the training
 
 | Change | Check | Result |
 |---|---|---|
 | The screening tests run without sum noise | The old fixture on the new code | **Only easier.** 4 of 17 tests fail with the noise. With 6,000 fraud rows and default batches, shared noise costs .0058 to .0113 AUC on four seeds, so the goal of 0.005 is missed there. Four other attacks are now also tested with the noise, against the published margin |
-| The warm start on reversed labels has 6,000 held-out fraud rows, not 300 | Three mutations of the selection, on three seeds | Easier: the old form loses up to .0034 against a limit of .002, and the new one missed a tripled tolerance. `test_selection.py` has a case for that now |
+| The warm start on reversed labels has 6,000 held-out fraud rows, not 300 | Three mutations of the selection, on three seeds | Easier: the old form loses up to .0034 against a limit of .002, and the new one missed a tripled tolerance. `tests/training/leader/test_validation.py` has a case for that now |
 | A rejected step in one of five jobs, not in one given job | 20 seeds: 15 jobs rejected a step before the change, and 12 after | Easier. It now requires four rejections in ten jobs |
 | The slow member's AUC loss is a mean of five seeds | 15 seeds: .0029 before and .0033 after; .024 without the member | The same limit on the mean. Single jobs exceed it on both commits |
 

@@ -115,8 +115,8 @@ run's control, a job without reference rows, does not, so a leak of a few thousa
 
 ## Removed tests
 
-Fourteen files of `tests/data` tested sketches and guessed IDs. Their scenarios that still have a meaning are in `tests/data/test_holdout_split.py` (*split*)
-and `tests/client/test_untrained_rows.py` (*evaluation*). The expected failures ended as follows.
+Fourteen files of `tests/data` tested sketches and guessed IDs. Their scenarios that still have a meaning are in `tests/data/holdout/test_parts.py` (*split*)
+and `tests/client/scoring/test_evaluation.py` (*evaluation*). The expected failures ended as follows.
 
 | Former test in `tests/known_issues` | Outcome | Test |
 |---|---|---|
@@ -132,9 +132,9 @@ and `tests/client/test_untrained_rows.py` (*evaluation*). The expected failures 
 | `test_member_model`, `test_split`: small shares of shared rows (4) | Fixed: the rule needs no recognition | evaluation: `any_share_of_unchanged_rows_is_found_without_a_declaration` |
 | New tables that were refused or halved (10, in four files) | Fixed: the first result has all rows | evaluation: `every_table_has_a_result_for_all_rows` |
 | `test_split`: model files of 0.2 (2) | No second result, with the cause | evaluation: `rule_that_cannot_be_applied_gives_only_all_rows_and_the_cause` |
-| `test_metrics`: five fraud rows per card | Covered if the card is the `split_column`, or its rows share a day. Scores alone do not show the clusters | `tests/client/test_clustered_intervals.py`; evaluation: `interval_resamples_days` |
+| `test_metrics`: five fraud rows per card | Covered if the card is the `split_column`, or its rows share a day. Scores alone do not show the clusters | `tests/client/scoring/test_evaluation.py`; evaluation: `interval_resamples_days` |
 | `test_metrics`: unreported fraud | Impossible: the same table results if those rows are legitimate, and the right threshold differs. It is in the fault model | |
-| `test_replaced_directory` | Fixed | `tests/client/test_changed_tables.py` |
+| `test_replaced_directory` | Fixed | `tests/client/jobs/test_upload.py` |
 
 Three earlier regression scenarios changed by decision. `evaluate` on a new table has its whole result under `all_rows`. A smaller `reference_fraction` starts cold.
 If `split_column` puts every day of a short window in the reference, the job starts cold without reference rows: it recorded .6935, and fresh rows gave .6951.

@@ -35,4 +35,4 @@ Five public tables and `bank_pilot` changed by 0 to +.002, with the limit of 0.0
 
 ## Tests
 
-`tests/training/test_weak_signals.py` and `tests/algorithms/test_curvature.py`.
+`tests/training/quality/test_weak_signals.py` and `tests/algorithms/test_curvature.py`.

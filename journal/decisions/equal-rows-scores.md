@@ -13,7 +13,7 @@ which sums in float64 and rounds once to float32. A PyTorch module runs under a 
 **Not built.** A tolerance for ties would merge scores that `predict` separates. Scoring each distinct row once would miss
 rows that differ only in a column that the model does not use, and equal rows in different shards.
 
-**Test.** `tests/training/test_equal_rows.py`. The tester's eight days now have errors under 0.00005.
+**Test.** `tests/training/holdout/test_equal_rows.py`. The tester's eight days now have errors under 0.00005.
 
 **Cost.** Scoring 100,000 rows of 40 inputs on one core takes 138 ms instead of 62 ms (best of 7). The effect on a round's
 duration was not measured. No format changes.

@@ -41,7 +41,7 @@ The Spin model had passed before any code was written. These faults are in steps
 
 A first version of the random schedules detected only 7 of 13 removed rules in 250 seeds each. Faults at the steps of a command, and a partition that joins a stale minority with a lost
 disk, raised that to 13 of 15 within 400 seeds; `keeps-trust` and `next-leader-ignores-record` stay undetected. So each rule also has a scripted schedule in
-tests/replication/test_generation_rules.py, which passes with the rule and loses an entry without it. `no-crash-vectors` already had one. Spin's
+tests/replication/generations/test_rules.py, which passes with the rule and loses an entry without it. `no-crash-vectors` already had one. Spin's
 `fetches-longer-log` has no counterpart, because voters do not fetch from each other without ranking.
 
 ## Other findings

@@ -33,7 +33,7 @@ A renewal of an older certificate copies its issue time and serial. `pki/legacy_
 
 ## Evidence
 
-- `tests/coordinator/test_key_history.py` runs 30 histories of 41 steps on the real authority, `OperatorApi`, `Coordinator` and `Ingest`, with outdated rosters,
+- `tests/coordinator/peers/test_key_history.py` runs 30 histories of 41 steps on the real authority, `OperatorApi`, `Coordinator` and `Ingest`, with outdated rosters,
   clock errors of up to 9 hours, delayed requests and failovers over an in-memory log. Another 1,500 seeds passed once. The histories detect all 12 mutations.
 - `tests/upgrade/test_revocations.py` renews, replaces and revokes certificates of all four releases, and checks 0.4.0's four stored revocations.
 - `enroll --roster` of 3,000 members did not change: 15.2-16.6 CPU seconds before and 15.0-16.3 after, in three alternating runs on a loaded machine.

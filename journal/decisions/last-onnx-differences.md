@@ -27,7 +27,7 @@ decomposition, with shuffled and added marks. The old case is in `test_onnx_equa
 Exporting the module as float64 was not built: ONNX Runtime lacks many float64 kernels, so most modules would need a second attempt in
 float32. Instead, each node whose operator has such a kernel is widened, and the others keep their float32 inputs. The first
 version trusted the exporter's declared types, which omit some values, and mixed types in a `Gemm`; it now infers them.
-The old test passes unchanged in `test_onnx_verification.py`. A module with GELU keeps a float32 error, within the export's verified tolerance.
+The old test passes unchanged in `tests/client/onnx/test_verification.py`. A module with GELU keeps a float32 error, within the export's verified tolerance.
 
 ## A module of 0.3.0, assigned by position
 This is impossible to fix while stored models open. Two revisions with swapped layers can store equal bytes, and each must keep its own scores.

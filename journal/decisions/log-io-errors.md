@@ -5,7 +5,7 @@ Both were **found by** reading, by a model developer and an independent model te
 **A repair into an unreadable block stopped the replica.** The kernel reads a block before it changes part of it.
 Extending the write to whole blocks, with zeros for the unreadable rest, was undone: an independent model tester showed that a
 transient error then erases committed entries. After a read error in a segment, a repair now waits in memory until every entry in its
-blocks has a verified copy, and then writes those blocks whole. Test: `tests/replication/test_unreadable_block.py`.
+blocks has a verified copy, and then writes those blocks whole. Test: `tests/replication/storage/test_read_errors.py`.
 A segment's last block is written with zeros after the segment's end, which a truncation then removes. After a read error, the next append
 begins a segment, an index is replaced by a new file, a metadata file is emptied before its write, and a start leaves an unreadable
 unsynced entry to the repair. A write into a bad block that no read has met still stops the replica, as any failed write does.

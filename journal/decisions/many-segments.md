@@ -1,6 +1,6 @@
 # Two faults of a log with hundreds of segments
 
-Both were **found by** an independent model tester. The tests are in `tests/replication/test_many_segments.py`.
+Both were **found by** an independent model tester. The tests are in `tests/replication/storage/test_store.py`.
 
 **A read stopped the replica with `RecursionError`** if about 400 consecutive segments had lost their first slot.
 Loading a segment needs the first record of the next one, and loaded that segment recursively. A loop now finds the nearest

@@ -24,4 +24,4 @@ Findings are also omitted in the round that starts a member's imputation, becaus
 
 **Formats.** The plan, the planner's state and the broadcast each have one new field with a default, so stored ones still decode.
 
-**Tests.** `tests/training/test_imputation.py` and `tests/simulation/test_honest_members.py`.
+**Tests.** `tests/training/contract/test_imputation.py` and `tests/simulation/test_honest_members.py`.

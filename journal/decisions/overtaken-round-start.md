@@ -10,7 +10,7 @@ start, while a wiped one caught up. Promotions kept committing, and the job repo
 The helper dropped an `AddKeys` that preceded the epoch's first `StartRound`, and relied on the message count to end the epoch. Once the late message
 had arrived, the counts matched. No update could then be checked, and nothing was logged. The simulator had missed it, because it keeps role messages in order.
 
-tests/rounds/test_helper.py delays that message, and without the fix ends with the same job status. That does not prove that the two stalls had this cause: no
+tests/rounds/roles/test_helper.py delays that message, and without the fix ends with the same job status. That does not prove that the two stalls had this cause: no
 state was dumped in either, and 330 further wipes and disk errors without the fix caused no third.
 
 **Fix.** The helper keeps early keys until the round starts, as it already did with early levels. Ending the epoch instead would repeat the round. In 150 simulated

@@ -20,7 +20,7 @@ A leader whose reads have waited for 4 s steps down, as one whose commits wait i
 
 Members that stay connected make no reads. So a replica that is idle and follows no leader reads the archive's newest record every 5 s, and
 adopts it like a record from a handshake. That also informs a minority and a leader that has sealed itself. No rule of safety uses that timer:
-the test of reads turns it off. The expected failure is now in tests/replication/test_archive.py, with its name.
+the test of reads turns it off. The expected failure is now in tests/replication/consensus/test_archiver.py, with its name.
 
 ## Two unsealed copies
 

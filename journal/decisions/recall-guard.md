@@ -24,7 +24,7 @@ A step is rejected only if it halves the recall, because the descent's pair loss
 Selection allows a fifth. If a newer version has a clearly higher AUC and a clearly lower recall, the AUC wins, or one lucky early version could block all later ones.
 Neither share was tuned.
 
-The guard can delay a pattern that the reference lacks. In `tests/training/test_member_fraud_burst.py`, early steps towards the burst have no recall on the reference rows, and are rejected.
+The guard can delay a pattern that the reference lacks. In `tests/training/quality/test_member_fraud_burst.py`, early steps towards the burst have no recall on the reference rows, and are rejected.
 
 On a table of 250 prices with experimental screening, selection kept version 8 against one with .017 more validation AUC, because the recall at 1% had fallen from .076 to .022.
 The gain was just under the limit of a rejection. A lower limit was not tried.

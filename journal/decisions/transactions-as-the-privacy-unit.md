@@ -22,4 +22,4 @@
 - **A member with reversed labels stayed unnamed on one seed.** Its clipped fraud mass was 0.98 to 1.25 times the reference's, and a finding needs more than 1.
   Its scores gave 2.1 to 3.9. That comparison now uses the mass before clipping too.
 - **Formats.** No stored field changed. The screening request, which is never stored, has a new field.
-- **Tests.** `tests/training/test_frequent_rows.py`, `test_member_fraud_burst.py`, `test_short_batches.py` and `tests/screening/test_margin.py`.
+- **Tests.** `tests/training/quality/test_frequent_rows.py`, `test_member_fraud_burst.py`, `tests/training/member/test_batches.py` and `tests/screening/test_margin.py`.

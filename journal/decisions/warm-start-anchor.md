@@ -21,7 +21,7 @@ The centred penalty and the linearized anchor are in `experiments/learning/`.
 
 ## Each part's gain
 
-The consortium of `tests/training/test_learner.py`, one seed. Cells are the AUC of a pattern that one member holds; the parent has .916-.919,
+The consortium of `tests/training/leader/test_learner.py`, one seed. Cells are the AUC of a pattern that one member holds; the parent has .916-.919,
 and a model that never saw it .51.
 
 | Warm start | One job without the holder | Three | One job with the pattern newly present |

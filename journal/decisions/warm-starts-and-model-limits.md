@@ -29,5 +29,5 @@ voters, wages, mixed-40k and `bank_pilot` by at most .0004 (two seeds).
 
 | Test | Outcome |
 |---|---|
-| `test_scale_of_the_outputs_costs_little_auc` | Fixed, and moved to `tests/client/test_declared_outputs.py`. The client scales declared outputs to ±4. A model stores its own spec, so no format changes, and a parent's outputs are kept |
+| `test_scale_of_the_outputs_costs_little_auc` | Fixed, and moved to `tests/client/jobs/test_declared_outputs.py`. The client scales declared outputs to ±4. A model stores its own spec, so no format changes, and a parent's outputs are kept |
 | `test_table_of_2048_numeric_columns_has_all_squares` | Open. With a limit of 393,216 parameters, the model has all squares and 350,045 parameters. But a version can hold about seven vectors of that limit and 2 MB of scores, which by calculation is 13 MB of a log entry's 14.7 MB. That slack is worth more than tables of over 1,466 inputs |

@@ -8,7 +8,7 @@ from fedauc.replication.contract import records
 from fedauc.replication.contract.filesystem import lock_directory
 from fedauc.replication.storage.store import LogStore, StoreLimits
 from tests.coordinator.runbook import MANUAL_DIRECTORY, read_manual_block, run_manual_script
-from tests.replication.test_store import flush_store
+from tests.replication.stores import flush_store
 
 
 @pytest.fixture

@@ -16,7 +16,7 @@ import pytest
 from fedauc.api import FedaucError, Predictor, export_onnx, predict_table, save_model
 from fedauc.client.operator.async_cluster import AsyncCluster
 from fedauc.protocol.job import load_job_spec
-from tests.client.support import create_basis_model
+from tests.client.support import catch_error, create_basis_model
 from tests.data.support import create_table, fit_holdout, replace_column
 
 TABLE = create_table()
@@ -46,14 +46,6 @@ def model(tmp_path, monkeypatch):
 
 def write_scores(model, path):
     Predictor(model).write_scores("holdout.parquet", path)
-
-
-def catch_error(function, *arguments):
-    try:
-        function(*arguments)
-    except Exception as error:
-        return error
-    return None
 
 
 @pytest.mark.parametrize(

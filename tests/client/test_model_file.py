@@ -22,16 +22,11 @@ from fedauc.data.csv import parsing as csv_parsing
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import CategoricalFeature, FeatureSpec
 from fedauc.data.tables import reading as tables
+from tests.client.support import MODULE_SOURCE
 from tests.data.models import create_trained_model, run_onnx
 from tests.data.support import create_table, fit_holdout, write_parquet
 
 TABLE = create_table()
-MODULE_SOURCE = """
-from torch import nn
-
-def create_module(input_width):
-    return nn.Sequential(nn.Linear(input_width, 8), nn.LayerNorm(8), nn.GELU(), nn.Linear(8, 1))
-"""
 
 
 @pytest.fixture(scope="module")

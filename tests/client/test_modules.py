@@ -4,7 +4,6 @@ import math
 from contextlib import suppress
 
 import numpy as np
-import pyarrow as pa
 import pytest
 import torch
 from msgspec.structs import replace
@@ -13,46 +12,36 @@ from torch import nn
 from fedauc.algorithms.factory import create_model, create_spec_model, transfer_weights
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.row_metric import RowMetric, fit_metric_factors
-from fedauc.api import Predictor, export_onnx, load_model, predict_table, save_model
+from fedauc.api import (
+    FedaucError,
+    JobSpec,
+    Predictor,
+    export_onnx,
+    load_model,
+    predict_table,
+    save_model,
+)
+from fedauc.client.jobs.submission import resolve_warm_start
 from fedauc.data.features.spec import (
     CategoricalFeature,
     FeatureSettings,
     FeatureSpec,
-    NumericFeature,
 )
 from fedauc.data.holdout.reading import read_holdout
-from fedauc.errors import FedaucError
 from testing.category_tables import create_shop_table, list_shops
 from testing.random_rules import add_random_rules
+from tests.client import torch_network
 from tests.client.support import create_basis_model, run_onnx_outputs
+from tests.client.torch_network import MODULE, SPEC, TABLE, Network
 from tests.data.support import write_parquet
-
-MODULE = f"{__name__}:create_network"
-KNOTS = (-5.0, 0.0, 5.0)
-SPEC = FeatureSpec((NumericFeature("x", KNOTS, KNOTS), CategoricalFeature("shop", ("a",), ("b",))))
-TABLE = pa.table({"x": np.linspace(-5, 5, 30), "shop": ["a", "b", "c"] * 10})
-
-
-class Network(nn.Module):
-    def __init__(self, input_width, names=("hidden", "output"), activation=torch.tanh):
-        super().__init__()
-        for name in names:
-            self.add_module(
-                name, nn.Linear(4, 1) if name == "output" else nn.Linear(input_width, 4)
-            )
-        self.first_name, self.activation = min(names), activation
-
-    def forward(self, rows):
-        return self.output(self.activation(self.get_submodule(self.first_name)(rows)))
-
-
-create_network = Network
 
 
 @pytest.fixture
 def install_network(monkeypatch):
     def install_network(factory=Network, **options):
-        monkeypatch.setitem(globals(), "create_network", lambda width: factory(width, **options))
+        monkeypatch.setattr(
+            torch_network, "create_network", lambda width: factory(width, **options)
+        )
 
     return install_network
 
@@ -320,3 +309,138 @@ def test_export_accepts_an_in_place_operation_on_a_layer_output(tmp_path, instal
     with suppress(FedaucError, IndexError):
         assert_onnx_equals_predict(tmp_path, create_basis_model(SPEC, module=MODULE))
     assert (tmp_path / "model.onnx").exists()
+
+
+# PyTorch modules that an earlier release exported or warm-started.
+
+
+COLUMN_MASK = torch.ones(4, dtype=torch.bool)
+
+
+def assert_export_with_width_check(directory, monkeypatch, transform_units):
+    def apply_activation(units):
+        if units.shape[1] != 4:
+            raise ValueError("expected 4 units")
+        return transform_units(units)
+
+    monkeypatch.setattr(
+        torch_network, "create_network", lambda width: Network(width, activation=apply_activation)
+    )
+    try:
+        assert_onnx_equals_predict(directory, create_basis_model(SPEC, module=MODULE))
+    except FedaucError as error:
+        raise AssertionError(f"the export was refused: {error}") from error
+
+
+@pytest.mark.parametrize("cast_name", ["float", "int", "bool"])
+def test_export_accepts_a_dtype_cast_beside_a_width_check(tmp_path, monkeypatch, cast_name):
+    assert_export_with_width_check(
+        tmp_path, monkeypatch, lambda units: units * getattr(units > 0, cast_name)()
+    )
+
+
+@pytest.mark.parametrize(
+    "transform_units",
+    [
+        lambda units: units * units.new_tensor(2.0),
+        lambda units: units.view(-1, len(COLUMN_MASK)),
+        lambda units: units[:, COLUMN_MASK],
+        lambda units: units[:, torch.from_numpy(np.ones(4, bool))],
+        lambda units: units / torch.FloatTensor([4]).sqrt().item(),
+        lambda units: torch.as_tensor(units, dtype=torch.float32),
+    ],
+    ids=["new_tensor", "len", "mask", "from_numpy", "float_tensor", "as_tensor"],
+)
+def test_export_accepts_a_constant_beside_a_width_check(tmp_path, monkeypatch, transform_units):
+    assert_export_with_width_check(tmp_path, monkeypatch, transform_units)
+
+
+def test_warm_start_accepts_the_model_table_of_a_module_of_0_1_0():
+    # 0.1.0 stored its default `hidden_sizes` also with `module`.
+    settings = ModelSettings(module=MODULE, hidden_sizes=(64, 64))
+    parent = replace(create_basis_model(SPEC, module=MODULE), model_settings=settings)
+    try:
+        spec = resolve_warm_start(JobSpec(model=ModelSettings(module=MODULE)), parent)
+    except FedaucError as error:
+        raise AssertionError(f"the warm start was refused: {error}") from error
+    assert spec.model == parent.model_settings
+
+
+@pytest.mark.parametrize(
+    "write_rows",
+    [
+        lambda buffer, rows: buffer.copy_(rows),
+        lambda buffer, rows: buffer[:1].add_(rows[:1]),
+        lambda buffer, rows: buffer.data.copy_(rows),
+        lambda buffer, rows: buffer.__setitem__(0, rows[0]),
+        lambda buffer, rows: setattr(buffer, "data", rows),
+        lambda buffer, rows: torch.neg(rows, out=buffer),
+    ],
+)
+def test_branch_on_a_buffer_that_received_the_rows_is_refused(tmp_path, monkeypatch, write_rows):
+    def transform_units(units):
+        write_rows(buffer := torch.zeros(units.shape), units.detach())
+        return units if buffer.sum() > 100 else -units
+
+    with pytest.raises(AssertionError, match="the export was refused: PyTorch cannot"):
+        assert_export_with_width_check(tmp_path, monkeypatch, transform_units)
+
+
+def compile_expression(expression):
+    source = f"def select_rows(rows):\n    return {expression}\n"
+    return torch.jit.CompilationUnit(source).select_rows
+
+
+@pytest.mark.parametrize(
+    "select_rows",
+    [
+        compile_expression("(rows > 100).nonzero()[:, 0]"),
+        compile_expression("rows[rows > 100]"),
+        lambda rows: rows[: (rows > 100).sum()],
+        lambda rows: rows.flatten().topk((rows > 100).sum())[0],
+        lambda rows: torch.nn.functional.one_hot((rows[:, 0] > 100).long()).T[1:],
+        lambda rows: torch.ops.aten.nonzero.default(rows > 100),
+    ],
+    ids=["torchscript_nonzero", "torchscript_mask", "slice", "topk", "one_hot", "overload"],
+)
+def test_branch_on_a_row_dependent_size_is_refused(tmp_path, monkeypatch, select_rows):
+    def transform_units(units):  # No generated row takes the branch, so no comparison finds it.
+        return -units if select_rows(units).shape[0] else units
+
+    with pytest.raises(AssertionError, match="the export was refused: PyTorch cannot"):
+        assert_export_with_width_check(tmp_path, monkeypatch, transform_units)
+
+
+def copy_through_view(rows):
+    buffer = torch.zeros(rows.shape)
+    buffer.view_as(rows).copy_(rows)
+    return buffer
+
+
+def negate_in_torchscript(rows):
+    return torch.jit.CompilationUnit("def negate_rows(rows):\n    return -rows\n").negate_rows(rows)
+
+
+@pytest.mark.parametrize(
+    "transform_rows",
+    [negate_in_torchscript, torch.vmap(torch.neg), torch.Tensor, copy_through_view],
+    ids=["torchscript", "vmap", "constructor", "view_as"],
+)
+def test_branch_on_a_function_of_the_rows_is_refused(tmp_path, monkeypatch, transform_rows):
+    def transform_units(units):
+        return units if transform_rows(units).max() > 100 else -units
+
+    with pytest.raises(AssertionError, match="the export was refused: PyTorch cannot"):
+        assert_export_with_width_check(tmp_path, monkeypatch, transform_units)
+
+
+def test_export_accepts_inference_tensors_beside_a_width_check(tmp_path, monkeypatch):
+    def add_frozen_features(units):
+        with torch.inference_mode():
+            features = units.tanh()
+        return units + features.clone()
+
+    try:
+        assert_export_with_width_check(tmp_path, monkeypatch, add_frozen_features)
+    except RuntimeError as error:
+        raise AssertionError(f"the export crashed: {error}") from error

@@ -31,38 +31,10 @@ from fedauc.data.features.spec import CategoricalFeature, FeatureSpec, NumericFe
 from fedauc.training.holdout.parts import compute_report_mask
 from fedauc.trees.ensemble import NETWORK_ALONE, encode_ensemble
 from testing.random_rules import add_random_rules, compute_bins, encode_table
-from tests.client.support import create_basis_model, run_onnx_outputs
-from tests.data.support import fit_holdout
+from tests.client.support import create_basis_model, create_rule_model, draw_table, run_onnx_outputs
 
 TEXT_COLUMNS = "channel", "merchant", "mcc"
 RULE_COUNTS = 0, 1, 2, 64, 257, 3000
-
-
-def draw_table(seed, row_count=1500):
-    generator = np.random.default_rng(seed)
-
-    def mask_cells(values):
-        return pa.array(values, mask=generator.random(row_count) < 0.1)
-
-    return pa.table(
-        {
-            "amount": mask_cells(generator.lognormal(3, 2, row_count).round(2)),
-            "balance": generator.standard_t(2, row_count),
-            "attempts": mask_cells(generator.poisson(1, row_count)),
-            "is_foreign": generator.random(row_count) < 0.3,
-            "channel": mask_cells(generator.choice(["web", "shop", "phone"], row_count)),
-            "merchant": [f"shop {number % 500}" for number in generator.zipf(1.3, row_count)],
-            "mcc": (5000 + generator.zipf(1.3, row_count) % 90).astype(str),
-            "label": generator.random(row_count) < 0.2,
-        }
-    )
-
-
-def create_model(directory, seed, rule_count, **settings):
-    """Return a model and a table that has values beyond its knots, and unknown categories."""
-    spec = fit_holdout(directory, draw_table(seed), **settings).spec
-    table = draw_table(seed + 100, 400)
-    return add_random_rules(create_basis_model(spec), table, rule_count, seed), table
 
 
 def compute_expected_scores(model, table):
@@ -80,7 +52,7 @@ def compute_expected_scores(model, table):
 @pytest.mark.parametrize("is_standard", [False, True])
 @pytest.mark.parametrize(("seed", "rule_count"), list(enumerate(RULE_COUNTS)))
 def test_file_predictor_and_onnx_agree(tmp_path, seed, rule_count, is_standard):
-    model, table = create_model(tmp_path, seed, rule_count, public=TEXT_COLUMNS * is_standard)
+    model, table = create_rule_model(tmp_path, seed, rule_count, public=TEXT_COLUMNS * is_standard)
     save_model(model, tmp_path / "model.safetensors")
     loaded = load_model(tmp_path / "model.safetensors")
     assert loaded.ensemble == model.ensemble
@@ -116,7 +88,7 @@ def test_onnx_encodes_each_number_to_the_bits_that_predict_compares(tmp_path):
 
 
 def test_standard_graph_with_rules_runs_in_the_reference_evaluator(tmp_path):
-    model, table = create_model(tmp_path, 0, 50, public=TEXT_COLUMNS)
+    model, table = create_rule_model(tmp_path, 0, 50, public=TEXT_COLUMNS)
     export_onnx(model, path := tmp_path / "model.onnx", standard_operators=True)
     inputs = {
         name: table[name].fill_null("").to_numpy()[:20]
@@ -130,7 +102,7 @@ def test_standard_graph_with_rules_runs_in_the_reference_evaluator(tmp_path):
 
 @pytest.mark.parametrize(("seed", "rule_count"), list(enumerate(RULE_COUNTS)))
 def test_reason_is_the_fall_of_the_whole_score(tmp_path, seed, rule_count):
-    model, table = create_model(tmp_path, seed, rule_count)
+    model, table = create_rule_model(tmp_path, seed, rule_count)
     spec, scores = model.feature_spec, predict_table(model, table)
     falls = {}
     for name in spec.column_names:
@@ -146,7 +118,7 @@ def test_reason_is_the_fall_of_the_whole_score(tmp_path, seed, rule_count):
 
 
 def test_evaluation_and_alerts_use_the_rules(tmp_path, monkeypatch):
-    model, table = create_model(tmp_path, 0, 300)
+    model, table = create_rule_model(tmp_path, 0, 300)
     table, network = draw_table(1, 20_000), replace(model, ensemble=b"")
     labels = table["label"].to_numpy()
     scores, network_scores = predict_table(model, table), predict_table(network, table)
@@ -184,7 +156,7 @@ def test_baseline_scores_the_columns_that_only_rules_use(tmp_path):
 
 
 def test_file_with_invalid_rules_is_refused(tmp_path):
-    model, path = create_model(tmp_path, 0, 10)[0], tmp_path / "model.safetensors"
+    model, path = create_rule_model(tmp_path, 0, 10)[0], tmp_path / "model.safetensors"
     narrow = create_basis_model(FeatureSpec(model.feature_spec.features[:1]))
     for invalid in replace(narrow, ensemble=model.ensemble), replace(model, ensemble=b"rules"):
         save_model(invalid, path)

@@ -9,6 +9,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import uvloop
 
 from fedauc.api import Cluster, JobSpec
@@ -23,6 +24,7 @@ from fedauc.deployment.config import (
 )
 from fedauc.deployment.provisioning import create_deployment, enroll_members
 from fedauc.member.member import Member
+from fedauc.protocol.stored_model import create_member_spec
 from fedauc.simulation.cluster.local_cluster import reserve_port
 from testing.credentials import is_refused_as_revoked
 from tests.support import wait_until
@@ -124,3 +126,8 @@ def run_cluster(
         cluster = LiveCluster(directory, client, str(data_directory / "holdout.parquet"), processes)
         wait_until(lambda: cluster.get_leader().connected_member_count == len(member_files))
         yield cluster
+
+
+def get_member_model(cluster, version):
+    model = cluster.client.get_model(version)
+    return msgspec.structs.replace(model, feature_spec=create_member_spec(model.feature_spec))

@@ -51,3 +51,17 @@ def get_feature(spec, column):
 def load_unfiltered_rows(source, spec, *arguments):
     """Load the held-out table as a member's rows, which would otherwise omit its report rows."""
     return load_member_rows(source, msgspec.structs.replace(spec, report_filter=None), *arguments)
+
+
+def create_merchant_table(merchants, seed=0):
+    """Every tenth merchant has most of the fraud."""
+    generator = np.random.default_rng(seed)
+    merchants = generator.permutation(np.repeat(merchants, 6))
+    return pa.table(
+        {
+            "amount": generator.lognormal(size=len(merchants)),
+            "merchant_id": [f"M{merchant:05}" for merchant in merchants],
+            "mcc": generator.integers(700, 900, len(merchants)),
+            "label": generator.random(len(merchants)) < np.where(merchants % 10, 0.01, 0.8),
+        }
+    )

@@ -152,9 +152,9 @@ def test_mutation_is_detected(name, expected_message, first_seed):
     """`first_seed` only saves the search, as long as its schedule still detects the mutation.
 
     Few random schedules detect `no-crash-vectors` and `truncate-at-damage`, so
-    tests/replication/test_recovery.py also has a scripted schedule for each.
-    tests/replication/test_generation_rules.py has one for each of `GENERATION_MUTATIONS`, and
-    tests/rounds/test_proposals.py for `unchecked-proposal`.
+    tests/replication/consensus/test_recovery.py also has a scripted schedule for each.
+    tests/replication/generations/test_rules.py has one for each of `GENERATION_MUTATIONS`, and
+    tests/rounds/leader/test_proposals.py for `unchecked-proposal`.
     """
     mutation = MUTATIONS[name]
     with mutation.patch_method():

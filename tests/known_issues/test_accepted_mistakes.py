@@ -9,7 +9,7 @@ from fedauc.protocol.job import JobSpec
 from testing.split_tables import create_table, write_table
 from testing.window_bank import WindowBank
 from tests.rounds.harness import System
-from tests.rounds.test_promotion import ROW_COUNTS, review_with_member_aucs, run_job
+from tests.rounds.promotions import ROW_COUNTS, review_with_member_aucs, run_job
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no earlier table gives a size")

@@ -4,7 +4,7 @@ import pytest
 
 from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import run_rounds
-from tests.training.test_weak_signals import create_linear_consortium
+from tests.training.linear_consortium import create_linear_consortium
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="ten validation rows can miss it")

@@ -3,7 +3,7 @@
 import pytest
 
 from fedauc.protocol.job import JobSpec
-from tests.rounds.test_timing import create_timer, reach_quorum
+from tests.rounds.timers import create_timer, reach_quorum
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be uploading on a slow link")

@@ -1,9 +1,9 @@
 import pytest
 
 from fedauc.replication.contract import records
-from tests.replication import test_mixed_histories as cases
-from tests.replication.test_adjacent_format_2_headers import (
+from tests.replication.lost_headers import (
     check_adjacent_header_repair,
+    check_repair_from_former_leader,
     skip_terms,
 )
 
@@ -19,7 +19,7 @@ def write_format_2_headers(monkeypatch):
 
 def test_former_leader_supplies_its_last_entry(monkeypatch):
     skip_terms(monkeypatch)
-    cases.test_former_leader_supplies_an_entry_that_it_has_not_stored_as_committed()
+    check_repair_from_former_leader()
 
 
 def test_adjacent_lost_headers_at_a_segment_boundary_are_repaired(monkeypatch):

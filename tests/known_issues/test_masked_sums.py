@@ -10,8 +10,7 @@ from fedauc.training.contract.payload import LocalUpdate
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.member.local import MemberTrainer
 from testing.in_process import run_rounds
-from tests.training.support import create_consortium
-from tests.training.test_local import MODEL
+from tests.training.support import PERCEPTRON, create_consortium
 
 expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
@@ -36,7 +35,7 @@ def run_two_replica_job(spike, **settings):
     return list(
         run_rounds(
             create_consortium([(60, 600)] * 12),
-            TrainingSettings(model=MODEL, rounds=12, **settings),
+            TrainingSettings(model=PERCEPTRON, rounds=12, **settings),
             create_trainer=create_trainer,
             two_replica_versions=range(12),
         )

@@ -11,8 +11,14 @@ from fedauc.transport.link_rate import MEMBER_BURST_BYTES
 from testing.deterministic.false_reports import FALSE_REPORTS
 from testing.deterministic.round_traffic import RoundTraffic, TrafficSettings
 from tests.support import wait_until_async
-from tests.transport.support import HOST, LIMITS, Network, close_after_test, run_in_loop
-from tests.transport.test_flow_control import serve_with_link
+from tests.transport.support import (
+    HOST,
+    LIMITS,
+    Network,
+    close_after_test,
+    run_in_loop,
+    serve_with_link,
+)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they count as an overloaded link")

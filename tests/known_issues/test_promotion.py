@@ -4,7 +4,7 @@ import pytest
 from fedauc.rounds.policy.promotion import MAX_AUC_LOSS
 from fedauc.rounds.state.member_evidence import estimate_member_auc
 from fedauc.training.contract.settings import TrainingSettings
-from tests.rounds.test_member_auc import encode_entries
+from tests.rounds.false_scores import encode_entries
 from tests.training.support import Job, create_consortium
 
 

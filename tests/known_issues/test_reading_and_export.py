@@ -4,7 +4,7 @@ import pytest
 
 from fedauc.data.features.spec import FeatureSettings
 from fedauc.data.partitions.loading import read_holdout
-from tests.client.test_cell_readings import assert_equal_scores, fit_model
+from tests.client.support import assert_equal_scores, fit_model
 
 
 def expect_failure(reason):

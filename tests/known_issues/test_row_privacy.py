@@ -12,8 +12,7 @@ from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.member.local import compute_class_gradient
 from testing.in_process import run_rounds
 from tests.training.frequent_row_fit import FREQUENT_ROW, estimate_frequent_row
-from tests.training.support import INPUT_WIDTH, create_consortium, draw_rows
-from tests.training.test_local import MODEL
+from tests.training.support import INPUT_WIDTH, PERCEPTRON, create_consortium, draw_rows
 
 expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
@@ -32,12 +31,12 @@ def compute_candidate_errors(model, broadcast, total, known_rows, candidates, ge
 @expect_failure(reason="each job has new noise, so it averages out")
 def test_sums_of_30_jobs_do_not_identify_an_outlier_among_20_candidates():
     consortium, generator = create_consortium([(200, 100)] * 2), np.random.default_rng(0)
-    model = create_model(MODEL, INPUT_WIDTH, consortium.continuous_inputs, ())
+    model = create_model(PERCEPTRON, INPUT_WIDTH, consortium.continuous_inputs, ())
     candidates, errors = 3 * draw_rows(generator, 20, False), np.zeros(20)
     consortium.members[0].positive[0] = candidates[0]
     rows = np.concatenate([member.positive for member in consortium.members])
     for seed in range(30):
-        results = islice(run_rounds(consortium, TrainingSettings(model=MODEL, seed=seed)), 3)
+        results = islice(run_rounds(consortium, TrainingSettings(model=PERCEPTRON, seed=seed)), 3)
         for previous, result in pairwise(results):
             broadcast = decode_broadcast(previous.snapshot.broadcast)
             total = len(rows) * result.trace.opened.aggregate.gradients[0]

@@ -2,8 +2,7 @@
 
 import pytest
 
-from tests.rounds.test_reconnection import open_second_round
-from tests.rounds.test_state_across_epochs import is_reconnection_awaited
+from tests.rounds.job_steps import is_reconnection_awaited, open_second_round
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handshake counts as an absence")

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.screening.test_screens import OFFSET, PARAMETER_COUNT, Rounds
+from tests.screening.synthetic_rounds import OFFSET, PARAMETER_COUNT, Rounds
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are excluded, but not named")

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.screening.test_reversed_labels import create_overlapping_consortium
-from tests.screening.test_score_suspects import report_extreme_scores, reverse_labels, run_attack
+from tests.screening.consortia import create_overlapping_consortium
+from tests.screening.score_attacks import report_extreme_scores, reverse_labels, run_attack
 from tests.training.support import create_consortium
 
 EXPECTED_FAILURE = pytest.mark.xfail(

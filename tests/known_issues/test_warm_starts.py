@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from fedauc.training.leader.validation import Validator, ValidatorState
+from tests.training.holder_jobs import train_weights
 from tests.training.rare_pattern import compute_pattern_recall, create_consortia
-from tests.training.test_learner import train_weights
-from tests.training.test_selection import ROW_COUNT, ScoreLookup
+from tests.training.score_lookup import ROW_COUNT, ScoreLookup
 
 
 @pytest.mark.xfail(

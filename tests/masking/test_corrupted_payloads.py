@@ -12,7 +12,7 @@ from fedauc.training.contract.masked_payload import (
     admit_leader_payload,
 )
 from fedauc.training.contract.payload import MalformedUpdateError
-from tests.training.test_payload import UPDATE
+from tests.training.support import UPDATE
 
 
 @settings(derandomize=True, deadline=None, max_examples=300)

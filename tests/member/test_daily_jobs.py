@@ -11,8 +11,7 @@ import pytest
 from fedauc.api import JobError, JobSpec, load_model
 from fedauc.data.features.spec import FeatureSettings
 from fedauc.data.partitions.loading import count_member_rows, list_member_files
-from tests.coordinator.live_cluster import run_cluster
-from tests.member.test_model_file_faults import get_member_model
+from tests.coordinator.live_cluster import get_member_model, run_cluster
 from tests.support import wait_until
 
 

@@ -18,6 +18,7 @@ from fedauc.deployment.config import MemberConfig, ReplicaAddress, load_member_c
 from fedauc.member.consent import CONSENT_FILE, ConsentError
 from fedauc.member.data_history import HISTORY_FILE
 from fedauc.member.data_loader import DataLoader
+from fedauc.member.source_warnings import list_source_warnings
 from tests.data.support import write_parquet
 
 
@@ -262,3 +263,17 @@ def test_member_file_declares_the_csv_dialect(tmp_path):
     config = load_member_config(tmp_path)
     assert DataLoader(config).load_rows(1, "label", spec, (99, 99), 0).row_counts == (40, 1960)
     assert check_member_rows(path, "label", spec, csv=config.csv) == (40, 1960)
+
+
+@pytest.mark.parametrize(
+    ("row_counts", "expected"),
+    [
+        ((8, 8), []),
+        ((0, 100), []),
+        ((7, 100), ["7 fraud rows are fewer than min_class_rows=8"]),
+        ((0, 0), ["the files hold no rows"]),
+    ],
+)
+def test_row_counts_that_give_empty_updates_are_reported(row_counts, expected):
+    warnings = list_source_warnings(row_counts, 8)
+    assert [warning.partition(",")[0] for warning in warnings] == expected

@@ -15,7 +15,11 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
+from fedauc import files, process
 from fedauc.api import extend_consent
+from fedauc.cli.enroll import enroll_identity
+from fedauc.cli.init import init_deployment
+from fedauc.cli.member import run_member
 from fedauc.deployment.config import ReplicaAddress, load_member_config
 from fedauc.deployment.provisioning import create_deployment, enroll_members
 from fedauc.errors import FedaucError
@@ -23,7 +27,7 @@ from fedauc.files import hold_directory_lock
 from fedauc.member import check, consent
 from fedauc.member import member as member_module
 from fedauc.member.consent import Consent, load_consent, save_consent
-from fedauc.member.data_history import load_history
+from fedauc.member.data_history import DataHistory, load_history, save_history
 from fedauc.member.data_loader import DataLoader
 from fedauc.member.sent_record import SentRecord
 from fedauc.protocol.compressed_spec import compress_spec
@@ -368,3 +372,41 @@ def test_check_does_not_read_withheld_columns(tmp_path):
     assert "'risk'" in str(run_file_check(bank, schema))
     save_consent(tmp_path, Consent(columns=sorted(set(bank.spec.column_names) - {"risk"})))
     assert run_file_check(bank, schema) is None
+
+
+def test_history_and_its_directory_are_synced(tmp_path, monkeypatch):
+    is_file = []
+    monkeypatch.setattr(files, "sync_path", lambda path: is_file.append(path.is_file()))
+    save_history(tmp_path, DataHistory())
+    assert is_file == [True, False]
+
+
+def test_second_member_on_a_directory_is_refused_until_the_first_has_stopped(tmp_path, monkeypatch):
+    init_deployment(tmp_path, ["127.0.0.1"])
+    enroll_identity(tmp_path, "bank")
+    directory, running_services = tmp_path / "members/bank", []
+
+    def start_second_member(service):
+        service.close()
+        assert not running_services, "two members run on one directory"
+        running_services.append(service)
+        with pytest.raises(FedaucError, match="locked by a running member"):
+            run_member(directory, data="rows.csv")
+        running_services.pop()
+
+    monkeypatch.setattr(process, "run_service", start_second_member)
+    for _ in range(2):
+        run_member(directory, data="rows.csv")
+
+
+# A member's record of a job omits a column that the member withheld.
+
+
+def test_recorded_columns_omit_a_withheld_column(tmp_path):
+    bank = WindowBank(tmp_path, day_count=1)
+    bank.fit_spec(ignore=("risk",))
+    bank.run_job()
+    bank.fit_spec(optional=("risk",))
+    if "consent:risk" not in bank.run_job():
+        pytest.fail("the column 'risk' is not withheld")
+    assert "risk" not in bank.checked.columns  # `SentRecord.add_report` writes this list.

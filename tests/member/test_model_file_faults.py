@@ -10,9 +10,8 @@ import pytest
 
 from fedauc.api import FedaucError, load_model
 from fedauc.deployment.config import load_member_config, save_config
-from fedauc.protocol.stored_model import create_member_spec
 from fedauc.simulation.cluster.local_cluster import reserve_port
-from tests.coordinator.live_cluster import run_cluster, run_members
+from tests.coordinator.live_cluster import get_member_model, run_cluster, run_members
 from tests.support import wait_until
 
 MEMBER_NAME = "member_0000"
@@ -24,11 +23,6 @@ def cluster(tmp_path_factory):
     with run_cluster(tmp_path_factory.mktemp("model_file")) as cluster:
         cluster.client.wait_for_job(cluster.submit_job(rounds=3).job_id)
         yield cluster
-
-
-def get_member_model(cluster, version):
-    model = cluster.client.get_model(version)
-    return msgspec.structs.replace(model, feature_spec=create_member_spec(model.feature_spec))
 
 
 def wait_for_model(cluster, version):

@@ -9,8 +9,9 @@ import pytest
 
 from fedauc.api import load_model
 from fedauc.member import promoted_model
-from fedauc.member.promoted_model import MODEL_FILE, ModelFile, PromotionFollower
-from fedauc.protocol.promoted_model import PromotedModel, compute_model_digest, encode_stored_model
+from fedauc.member.promoted_model import MODEL_FILE
+from fedauc.protocol.promoted_model import PromotedModel
+from tests.member.support import create_message, deliver_messages
 from tests.rounds.harness import System
 
 
@@ -21,20 +22,6 @@ def models():
     system.send_updates()
     system.send_updates()
     return [system.coordinator.get_model().archive.read_model(version) for version in (1, 2)]
-
-
-def create_message(log_index, model):
-    data = encode_stored_model(model)
-    return PromotedModel(log_index, compute_model_digest(data), data)
-
-
-def deliver_messages(directory, *messages):
-    """Start a member, and return its follower."""
-    follower = PromotionFollower(ModelFile(directory))
-    for message in messages:
-        follower.handle_promotion(message)
-        follower.update_store()
-    return follower
 
 
 def read_weights(directory):

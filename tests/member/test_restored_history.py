@@ -19,8 +19,7 @@ from fedauc.protocol.promoted_model import NO_PROMOTION
 from fedauc.replication.contract.generation import Voter
 from fedauc.replication.generations.planning import plan_generation
 from fedauc.rounds.state.records import GENESIS_DIGEST
-from tests.member.test_promoted_model import create_message, deliver_messages
-from tests.member.test_session import ASSIGNMENT, create_model
+from tests.member.support import ASSIGNMENT, create_message, create_model, deliver_messages
 from tests.rounds.harness import System
 
 pytestmark = pytest.mark.parametrize("is_restored", [False, True])

@@ -6,31 +6,20 @@ import pytest
 from fedauc.masking.streams import KeyPair
 from fedauc.member.session import MemberSession, SessionError
 from fedauc.protocol.member_messages import (
-    Assignment,
     Decline,
     HelperKey,
     Leadership,
     Receipt,
     Reply,
-    RoundModel,
     Subscribe,
     UnansweredUpdate,
     Update,
     compute_payload_digest,
-    encode_message,
 )
-from fedauc.training.contract.interface import MemberPlan
-from fedauc.training.contract.settings import TrainingSettings
 from testing.deterministic.tracing_engine import create_update
+from tests.member.support import ASSIGNMENT, create_model
 
-PLAN = MemberPlan(TrainingSettings(), 1, 0, 1, (1, 1))
-ASSIGNMENT = Assignment(1, "job", "label", None, encode_message(PLAN))
 UPDATE = create_update(0, 5, (40, 40))
-
-
-def create_model(version, digest=None, parent_digest=None):
-    digest, parent_digest = digest or bytes([version]), parent_digest or bytes([version - 1])
-    return RoundModel(1, version, digest, parent_digest, b"weights")
 
 
 def create_helper_key(helper_id):

@@ -13,26 +13,8 @@ from fedauc.replication.contract.interface import EntryUnavailableError
 from fedauc.replication.contract.records import INDEX_SLOT_BYTES, RECORD_PREFIX_BYTES
 from fedauc.replication.storage.offline import open_log_read_only
 from fedauc.replication.storage.seal import seal_log
-from tests.replication.test_service import run_cluster
+from tests.replication.services import VERSIONS, commit_versions, run_cluster, wait_for_intact_logs
 from tests.support import wait_until_async
-
-VERSIONS = [b"version %02d " % number * 100 for number in range(1, 61)]
-
-
-async def commit_versions(cluster):
-    leader = await wait_until_async(cluster.find_leader)
-    await cluster.wait_for_commit(max(map(leader.propose_entry, VERSIONS)))
-    await wait_for_intact_logs(cluster.directories)
-
-
-async def wait_for_intact_logs(directories):
-    def is_intact(directory):
-        with suppress(StorageError):
-            log = open_log_read_only(directory)
-            committed = [data for index, _, data in log if data and index <= log.commit_index]
-            return committed[: len(VERSIONS)] == VERSIONS and not log.damage
-
-    await wait_until_async(lambda: all(map(is_intact, directories)))
 
 
 def zero_header_sector(directory, version):

@@ -83,3 +83,8 @@ def count_findings(results, action, reason=None):
         for finding in result.snapshot.findings
         if finding.action == action and reason in (None, finding.reason)
     )
+
+
+GOAL = 0.005
+FALSE_PATTERNS = ["separate_patterns@0.15", "count_inflation"]
+SHARED_NOISE = ["shared_noise", "count_inflation"]

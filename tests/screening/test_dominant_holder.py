@@ -2,29 +2,13 @@
 
 from contextlib import suppress
 
-import numpy as np
 import pytest
 
-from fedauc.data.encoding.rows import MemberRows
 from fedauc.training.contract.interface import TrainingError
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.member.local import MemberTrainer
-from testing.in_process import Consortium, run_rounds
-
-
-def create_dominant_consortium(dominant_fraud_count=3000):
-    """70% of the first member's fraud rows have a pattern that the held-out table lacks."""
-    generator = np.random.default_rng(2)
-
-    def draw_classes(fraud_count, legitimate_count):
-        fraud_rows = generator.normal([0.9, -0.6, 0.4, 0.2, 0, 0], 1, (fraud_count, 6))
-        return np.float32(fraud_rows), np.float32(generator.normal(0, 1, (legitimate_count, 6)))
-
-    row_counts = [(dominant_fraud_count, 10_000)] + [(20, 3000)] * 8
-    members = [MemberRows(*draw_classes(*counts), counts) for counts in row_counts]
-    members[0].positive[: round(0.7 * dominant_fraud_count)] += [-1.5, 1, 0, 0, 0, 2.5]
-    features, labels = np.vstack(draw_classes(2000, 20_000)), np.arange(22_000) < 2000
-    return Consortium(members, features, labels, continuous_inputs=tuple(range(6)))
+from testing.in_process import run_rounds
+from tests.screening.consortia import create_dominant_consortium
 
 
 def test_job_finishes_if_its_dominant_holder_has_a_new_fraud_pattern():

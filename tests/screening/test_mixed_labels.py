@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.screening.test_screens import (
+from tests.screening.synthetic_rounds import (
     MEMBER_COUNT,
     OFFSET,
     PARAMETER_COUNT,

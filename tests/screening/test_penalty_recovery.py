@@ -7,7 +7,7 @@ import pytest
 from fedauc.screening.discrepancy import PENALTY_LIMITS
 from fedauc.screening.leader import ScreeningState
 from fedauc.screening.noise import MAX_PENALTY
-from tests.screening.test_screens import MEMBER_COUNT, OFFSET, PARAMETER_COUNT, Rounds
+from tests.screening.synthetic_rounds import MEMBER_COUNT, OFFSET, PARAMETER_COUNT, Rounds
 
 expect_warmup_failure = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the noise screen ignores the first three sums"

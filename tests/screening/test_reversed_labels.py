@@ -1,21 +1,10 @@
 """Reversed labels on a table whose classes overlap, so that they need not bias the sum."""
 
-import numpy as np
 import pytest
 
 from fedauc.screening.settings import ScreeningSettings
-from tests.screening.test_score_suspects import keep_update, reverse_labels, run_attack
-from tests.training.support import create_consortium, draw_rows
-
-
-def create_overlapping_consortium(first_row_counts, overlap_interval):
-    """One of every `overlap_interval` fraud rows has the distribution of the legitimate rows."""
-    consortium = create_consortium([first_row_counts] + [(100, 200)] * 20)
-    generator = np.random.default_rng(0)
-    held_out_rows = consortium.holdout_features[: consortium.holdout_labels.sum()]
-    for rows in [*(member.positive for member in consortium.members), held_out_rows]:
-        rows[::overlap_interval] = draw_rows(generator, len(rows[::overlap_interval]), False)
-    return consortium
+from tests.screening.consortia import create_overlapping_consortium
+from tests.screening.score_attacks import keep_update, reverse_labels, run_attack
 
 
 @pytest.mark.parametrize("has_screener", [True, False])

@@ -10,8 +10,7 @@ from fedauc.training.contract.broadcast import decode_broadcast
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.member.local import compute_class_gradient
 from testing.in_process import run_rounds
-from tests.training.support import INPUT_WIDTH, create_consortium
-from tests.training.test_local import MODEL
+from tests.training.support import INPUT_WIDTH, PERCEPTRON, create_consortium
 
 CONTINUOUS_INPUTS, INDICATOR_INPUTS = (0, 1, 2), slice(3, None)
 FREQUENT_ROW = 1.3, 0.6, -1.8, 0, 1, 0
@@ -29,8 +28,8 @@ def estimate_frequent_row(copy_count):
     consortium.continuous_inputs = CONTINUOUS_INPUTS
     consortium.members[0].positive[:copy_count] = FREQUENT_ROW
     holdout_rows = consortium.holdout_features[consortium.holdout_labels]
-    model, errors = create_model(MODEL, INPUT_WIDTH, CONTINUOUS_INPUTS, ()), 0
-    settings = TrainingSettings(model=MODEL, rounds=6)
+    model, errors = create_model(PERCEPTRON, INPUT_WIDTH, CONTINUOUS_INPUTS, ()), 0
+    settings = TrainingSettings(model=PERCEPTRON, rounds=6)
     for previous, result in pairwise(run_rounds(consortium, settings)):
         broadcast = decode_broadcast(previous.snapshot.broadcast)
         compute_gradient = partial(compute_class_gradient, model, broadcast, 0)

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 
 from fedauc.algorithms.metrics import compute_metrics
+from tests.training.holder_jobs import MODEL
 from tests.training.support import INPUT_WIDTH, create_consortium, draw_rows
-from tests.training.test_learner import MODEL
 
 
 def draw_pattern_rows(seed, row_count):

@@ -3,7 +3,9 @@
 import numpy as np
 from msgspec.structs import replace
 
+from fedauc.algorithms.model import ModelSettings
 from fedauc.data.encoding.rows import MemberRows
+from fedauc.training.contract.payload import LocalUpdate
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.member.local import create_local_trainer
 from testing.aggregation import InProcessEpoch
@@ -89,3 +91,12 @@ class Job:
 
     def run_round(self):
         return self.apply_updates(self.compute_updates())
+
+
+PERCEPTRON = ModelSettings(hidden_sizes=(8, 8))
+
+
+CODES = np.array([-5, 0, 0, 700], np.int16)
+UPDATE = LocalUpdate(
+    (9, 70), (9, 32), np.array([[1, -2, 3], [0.5, 0, 8]], np.float32), (CODES, CODES)
+)

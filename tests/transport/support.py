@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import os
 from contextlib import ExitStack, asynccontextmanager
 from datetime import timedelta
 from types import SimpleNamespace
@@ -14,6 +15,7 @@ from fedauc.pki.authority import Authority, encode_certificate, encode_key, gene
 from fedauc.pki.certificates import Credentials
 from fedauc.transport import endpoints
 from fedauc.transport.connection import Limits
+from fedauc.transport.link import create_link_memory, open_link
 from tests.support import wait_until_async
 
 HOST = "127.0.0.1"
@@ -122,3 +124,12 @@ class Network:
         )
         await client.reader.readuntil(b"\r\n\r\n")
         return client
+
+
+async def serve_with_link(network):
+    descriptor = create_link_memory()
+    link = open_link(descriptor, 1)
+    os.close(descriptor)
+    server = await endpoints.serve(HOST, 0, network.replica, LIMITS, network.served, link=link)
+    network.server = close_after_test(server)
+    return link

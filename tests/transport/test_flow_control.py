@@ -14,14 +14,19 @@ from hypothesis import strategies as st
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport import endpoints
 from fedauc.transport.credit import UNMETERED_BYTES, CreditFlow, CreditReport
-from fedauc.transport.link import MIN_SLICE_BYTES, create_link_memory, open_link
+from fedauc.transport.link import MIN_SLICE_BYTES, create_link_memory
 from fedauc.transport.listener import bind_socket
 from testing.deterministic.false_reports import FALSE_REPORTS
 from testing.deterministic.links import Endpoint, Machine, connect_endpoints
 from testing.deterministic.round_traffic import RoundTraffic, TrafficSettings
 from testing.deterministic.scheduler import Scheduler
 from tests.support import wait_until_async
-from tests.transport.support import HOST, LARGE_BYTES, LIMITS, close_after_test, run_in_loop
+from tests.transport.support import (
+    HOST,
+    LARGE_BYTES,
+    run_in_loop,
+    serve_with_link,
+)
 
 SIZES = [0, 1, UNMETERED_BYTES, UNMETERED_BYTES + 1, 30_000, LARGE_BYTES, 3 * LARGE_BYTES + 1]
 SETTINGS = TrafficSettings(megabits_per_second=200, member_count=200)
@@ -212,15 +217,6 @@ def test_link_with_spare_capacity_needs_few_separate_reports(monkeypatch):
     monkeypatch.setattr(CreditFlow, "send_report", lambda flow: reports.append(send_report(flow)))
     traffic.run_round()
     assert len(reports) < 100
-
-
-async def serve_with_link(network):
-    descriptor = create_link_memory()
-    link = open_link(descriptor, 1)
-    os.close(descriptor)
-    server = await endpoints.serve(HOST, 0, network.replica, LIMITS, network.served, link=link)
-    network.server = close_after_test(server)
-    return link
 
 
 @run_in_loop

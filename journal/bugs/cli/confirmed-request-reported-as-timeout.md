@@ -11,4 +11,4 @@ names the job only if the wait for its progress fails, and passes on the timeout
 
 **Fix.** The error of those reads says that the request was confirmed, and names the job. No cost.
 
-**Test.** `tests/cli/test_confirmed_requests.py`.
+**Test.** `tests/cli/test_main.py`.

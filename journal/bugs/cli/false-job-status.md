@@ -9,6 +9,6 @@
 | Its report said "With 0 reference fraud rows" | Only a version records that count | A job without a version states no margin |
 | A member that was revoked during a job was "too slow or disconnected" | The report ignored revocations | The job lists its `revoked_members` |
 
-**Tests.** `tests/cli/test_status.py` and `tests/coordinator/test_job_reports.py`.
+**Tests.** `tests/cli/test_status.py` and `tests/coordinator/api/test_job_reports.py`.
 
 **Cost.** None in training. The JSON of `status` has `job_error`.

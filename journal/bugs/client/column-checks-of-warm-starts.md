@@ -11,7 +11,7 @@ constant column from its spec, so it missed a column of few values that became -
 
 **Fix.** Every job profiles its table with the promoted model's features, and a module's job gets new statistics.
 
-**Test.** `tests/client/test_table_verdicts.py` requires one verdict of all three paths on 74 corrupted tables, and passes
+**Test.** `tests/client/jobs/test_holdout_checks.py` requires one verdict of all three paths on 74 corrupted tables, and passes
 five correct ones.
 
 **Cost.** A second profile of the table per submission; not measured. A column with 20 or more categories, most of whose

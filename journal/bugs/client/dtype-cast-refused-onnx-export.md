@@ -10,4 +10,4 @@
 - **Fix:** The three casts read no values, and only operands that derive from the rows count. Once the rows are written into
   another tensor, all operands count, because its aliases are unknown.
 - **Cost:** The inspection keeps its one forward pass's intermediate tensors.
-- **Test:** `tests/client/test_upgraded_modules.py`.
+- **Test:** `tests/client/test_modules.py`.

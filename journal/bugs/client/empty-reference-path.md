@@ -6,4 +6,4 @@
 - **Cause:** `read_holdout` tests `reference is not None`, and `Path("")` is the working directory. The job file's path
   resolution and the table digests treat the empty string as absent.
 - **Fix:** `read_job_holdout` treats it as absent too. No cost.
-- **Test:** `tests/client/test_empty_reference.py`.
+- **Test:** `tests/client/jobs/test_submission.py`.

@@ -7,7 +7,7 @@
 - **Undone attempt:** A numeric input for fewer values [revealed hidden ones, lowered the AUC and exceeded the input limit](../data/few-text-codes-as-quantities.md).
 - **Failed attempt:** Ignoring the Parquet type gives both formats one feature, but loses unordered codes. With 25 or 100 codes of random
   risk, 10,000 training rows and three seeds each, the AUC of scikit-learn's MLP on the encoded rows fell from 0.75–0.86 to 0.52–0.70.
-- **Test:** `tests/client/test_cell_readings.py`.
+- **Test:** `tests/client/scoring/test_prediction_input.py`.
 - **Cost:** One more input per such column, from the next cold start.
 - **Still open** (`tests/known_issues/test_reading_and_export.py`): At most 32 values have no order. More remain categories too,
   so the feature differs from a CSV file's.

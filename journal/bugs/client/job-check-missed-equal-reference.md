@@ -4,4 +4,4 @@
 - **Symptom:** `job check` found no fault in a job that `job submit` refused.
 - **Cause:** Only the submission selected the report and reference rows.
 - **Fix:** The check calls the same `encode_table`, without consuming its chunks.
-- **Test:** `tests/client/test_job_check.py`.
+- **Test:** `tests/client/jobs/test_holdout_checks.py`.

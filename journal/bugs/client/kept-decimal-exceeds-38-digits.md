@@ -6,4 +6,4 @@
 - **Cause:** `_unify_types` reserves 20 digits for every integer type. The earlier type was DECIMAL(38,20).
 - **Fix:** Each integer type counts with its own digits. If the common type would still exceed 38 digits, as for two decimal
   types of different scales, the column is text.
-- **Test:** `tests/client/test_kept_number_types.py`.
+- **Test:** `tests/client/scoring/test_kept_types.py`.

@@ -7,4 +7,4 @@
 - **Cause:** `PredictionInput` casts a kept column to the files' common type, here text, before the features are encoded.
   The text of a duration is its count of microseconds, which is then read as seconds.
 - **Fix:** A kept feature has its own file's type until it is written to the output. The extra cast was not timed.
-- **Test:** `tests/client/test_kept_durations.py`.
+- **Test:** `tests/client/scoring/test_kept_types.py`.

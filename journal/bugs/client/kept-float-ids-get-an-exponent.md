@@ -7,4 +7,4 @@
   The earlier float64 copy was exact for these IDs.
 - **Fix:** The text of a float or a decimal has no exponent, also beside a CSV file, and a whole float has its exact digits.
 - **Cost:** Python formats each such cell.
-- **Test:** `tests/client/test_kept_number_types.py`.
+- **Test:** `tests/client/scoring/test_kept_types.py`.

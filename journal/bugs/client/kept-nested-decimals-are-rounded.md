@@ -5,4 +5,4 @@
   1,000 IDs, and exited with 0.
 - **Cause:** `_unify_types` checks only the top-level types, but Arrow also promotes nested ones.
 - **Fix:** Every decimal, at any depth, must remain one in the common type. Otherwise a nested column is refused, with its name.
-- **Test:** `tests/client/test_kept_number_types.py`.
+- **Test:** `tests/client/scoring/test_kept_types.py`.

@@ -7,6 +7,6 @@
 
 **Fix.** As for rejected credentials, the error ends a request only once a majority has given one.
 
-**Test.** `tests/client/test_protocol_versions.py`.
+**Test.** `tests/client/operator/test_connection.py`.
 
 **Cost.** If only a minority is reachable and has another protocol, the error comes after the timeout, by replica.

@@ -8,7 +8,7 @@
 - **Fix:** Standard ONNX can replace a substring, with `StringSplit` in a `Loop`. With that one operation, the graph strips the characters that
   a key ignores, removes decimal zeros, and folds the non-ASCII letters of the listed values. This also fixes codes with leading punctuation or
   tabs, and mixed case. `0E-10` is the code 0, also for digests; 0 is never hidden, so no stored digest changes.
-- **Test:** `tests/client/test_onnx_spellings.py`.
+- **Test:** `tests/client/onnx/test_values.py`.
 - **Cost:** CPU time for four columns of 247 non-ASCII names, in one run on a busy machine:
 
   | | Hidden, before | After | Public, before | After |

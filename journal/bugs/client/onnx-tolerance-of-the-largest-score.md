@@ -6,5 +6,5 @@
 - **Cause:** `verify_module_graph` allows every row four times the largest rounding error of any row.
 - **Fix:** Above 1e-5, a row's tolerance is also at most 32 times its own float32 error. One sample of that error can be 0 by chance,
   so it is the largest of nine, of which eight change the last bit of the weights.
-- **Test:** `tests/client/test_onnx_missing_values.py`.
+- **Test:** `tests/client/onnx/test_verification.py`.
 - **Cost:** Eight more forward passes per export.

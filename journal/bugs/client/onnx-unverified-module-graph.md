@@ -6,12 +6,12 @@
   Each export exited with 0. Release 0.3.0 does the same.
 - **Cause:** The export compares the graph with the module only if a view is modified in place. PyTorch's exporter
   truncates a floor division, ONNX Runtime's `Sigmoid` has an absolute error, and the module's output is not cast to float32.
-- **Fix:** The graph casts the module's output to float32, so a float64 module's scores change their type. Test: `tests/client/test_onnx_output_type.py`.
+- **Fix:** The graph casts the module's output to float32, so a float64 module's scores change their type. Test: `tests/client/onnx/test_verification.py`.
 - **Second fix:** The trace replaces `//` and `LogSigmoid` by exact equivalents. Every module's graph then runs on 2,048 rows that are
   generated from the feature spec, one of them alone, and must give the scores of `predict`. This replaces the check of modified views.
   It runs in ONNX Runtime, which the `torch` extra now installs. ONNX's reference evaluator was tried, but lacks the runtime's approximations and
   fails on pooling.
-- **Test:** `tests/client/test_onnx_verification.py`.
+- **Test:** `tests/client/onnx/test_verification.py`.
 - **Cost:** A module whose score depends on other rows of its batch is refused.
 - **Limits:** An operation that affects no generated row passes. The graph is float32, so the check allows 1e-5 or four times the module's
   own float32 error, whichever is larger.

@@ -7,5 +7,5 @@
   The graph computes `atan2` from `0 / 0`, and `0.5 // 0.1` as 5, where PyTorch has 4.
 - **Fix:** The verification repeats its 2,048 rows with a share of missing cells that rises from 0 to 1, unless the module raises an error
   for them. The trace replaces `atan2`, `//`, `%` and `torch.div` with `rounding_mode="floor"` by PyTorch's own definitions, so these modules still export.
-- **Test:** `tests/client/test_onnx_missing_values.py`.
+- **Test:** `tests/client/onnx/test_verification.py`.
 - **Cost:** The verification has twice the rows. It refuses a graph that is wrong only for missing values, even if the user's tables have none.

@@ -11,6 +11,6 @@ Nothing compares the two reads.
 
 **Fix.** The submission compares each file's path, inode, size and modification time before the first read and after the second, and fails if they differ.
 
-**Test.** `tests/client/test_replaced_holdout.py`.
+**Test.** `tests/client/jobs/test_upload.py`.
 
 **Cost.** Two more listings, of about 0.76 s each for 10,000 files. A table that changes during a submission must be submitted again, also after `touch` or an identical copy.

@@ -10,5 +10,5 @@
 | `allowed_modules` | Any substring was allowed and imported. `save_model` wrote one flat tensor | The same |
 | Lists of `JobSpec.features` | Refused, but sometimes with "column 'e' is listed twice" | Refused as in a job file, with the field's name |
 
-- **Test.** `tests/client/test_string_arguments.py`.
+- **Test.** `tests/client/test_api.py`.
 - **Cost.** None. Letters that were already stored stay in consent.toml until its owner removes them.

@@ -13,7 +13,7 @@ if `replicated_bytes` has grown.
 **Rejected.** Restarting it on any sign of life, because a leader that answers only pings must still time out. The
 commit index, because one entry can take over 30 s at 1 Mbit/s.
 
-**Tests.** `test_request_does_not_time_out_while_the_leader_replicates` in tests/client/test_connection.py fails without
+**Tests.** `test_request_does_not_time_out_while_the_leader_replicates` in tests/client/operator/test_connection.py fails without
 the fix. The tester's script passes.
 
 **Cost.** One new field in a replica's status.

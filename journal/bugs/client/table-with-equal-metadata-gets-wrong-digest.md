@@ -6,7 +6,7 @@
 - **Cause:** `read_file_versions` compares only the path, inode, size and modification time.
 - **Fix:** It also compares the change time, which every write and rename sets: of the files, of the table's directories,
   and of the symbolic links on their paths. Hashing before and after the read would miss a table that is renamed back.
-- **Test:** `tests/client/test_changed_tables.py`.
+- **Test:** `tests/client/jobs/test_upload.py`.
 - **Cost:** A `chmod`, a new hard link or a new entry in the table's directory during a submission also fails it.
 - **Directories above the table:** Unrelated files change them too, so a change is no reason to refuse. If a directory and its parent have both
   changed, as after a rename, the submission reads the tables again, and requires the same chunks and digests.

@@ -9,6 +9,6 @@
   0.
 - **Second fix:** an independent model tester found that a -1 which a warm start had learned as a level was refused too.
   The check read the inherited knots and a 512-row sample. It now skips a feature with -1 in `levels`.
-- **Test:** `tests/client/test_cell_readings.py`.
+- **Test:** `tests/client/scoring/test_prediction_input.py`.
 - **Cost:** A table in which -1 means unknown is refused if none of its rows has 1. Time not measured.
 - **ONNX:** A graph scores each row alone, and must equal `predict`, which reads -1 as 0 in a table that also has 1. So it cannot read -1 as true.

@@ -4,4 +4,4 @@
   With a revoked member in the roster, `job submit` failed with `no leader answered within 30 s (replica 0: no response; ...)`.
 - **Cause:** The leader reports the missing majority after 4.5 s. The client repeats the request, and resets that reason to `no response`.
 - **Fix:** The error keeps the previous attempt's reason. The submission still fails until a majority has written the file.
-- **Test:** `tests/client/test_repeated_request_error.py`.
+- **Test:** `tests/client/operator/test_connection.py`.

@@ -5,7 +5,7 @@
 - **Cause.** `compute_basis_count` limits an embedding to 2,048 terms, which left no square. Stored models depend on that function.
 - **Fix.** For a cold start, `add_square_terms` sets `min_basis_count = 1` on as many columns as the job's `[model]` leaves parameters for.
   It reserves 128 terms for the inputs that warm starts add. The same job now reaches .866; each figure is one run.
-- **Test.** `tests/client/test_wide_cold_start.py`.
+- **Test.** `tests/client/jobs/test_submission.py`.
 - **Cost.** Such a model has up to twice the parameters, and its first four rounds test twice the terms. The job took 17.5 s, against 21.4 s.
   A warm start that takes the model past 262,144 parameters is refused; that can now happen after 128 new inputs.
 

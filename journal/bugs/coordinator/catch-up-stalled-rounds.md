@@ -10,6 +10,6 @@ log entries on the same connection.
 **Fix.** Log messages keep the default connection, and all other topics have a second one. The link admits both in turn.
 Leaving a lagging follower out was rejected, because the helper would then screen alone, with less privacy.
 
-**Tests.** tests/coordinator/test_peers.py fails without the fix. The tester's script passes.
+**Tests.** tests/coordinator/peers/test_connections.py fails without the fix. The tester's script passes.
 
 **Cost.** Two more connections per pair of replicas, with their pings. All replicas must run the same release.

@@ -11,4 +11,4 @@ commit. The client reconnects and repeats them under a new limit.
 
 **Fix.** [That change](concurrent-uploads-all-fail.md) was undone.
 
-**Test.** `tests/coordinator/test_closed_connection_calls.py`.
+**Test.** `tests/coordinator/api/test_operator_api.py`.

@@ -19,4 +19,4 @@ In the original case, one job now starts after 60 s, and the other five submissi
 
 **Cost.** The leader can hold 32 MiB of chunks, and their copies, for each connected client.
 
-**Test.** `tests/coordinator/test_concurrent_uploads.py`.
+**Test.** `tests/coordinator/api/test_uploads.py`.

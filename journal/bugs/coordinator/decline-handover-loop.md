@@ -11,7 +11,7 @@ unreachable while it led, and healthy once it had resigned.
 **Failed attempt.** The replicated state held the committed declines, and every replica judged the quorum from those alone. The case then had
 one handover, after 4 s, and 600 random topologies had no loop. Another independent model tester found three new stalls, each with only
 one cut between members and the leader: a member that resumes after its decline, a decline after an update of the open round, and a
-seventh decline, which is not committed before the job's end. So it was undone. tests/coordinator/test_handover_declines.py has those three cases.
+seventh decline, which is not committed before the job's end. So it was undone. tests/coordinator/monitoring/test_expected_quorum.py has those three cases.
 
 **Untried.** Commit a member's resumption as well, or resign to the peer that the leader's health rule named.
 

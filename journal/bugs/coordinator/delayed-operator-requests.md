@@ -13,7 +13,7 @@ the jobs or the promotion have changed since, the leader answers `stale`, and on
 A lock spans the check and the commit. Remembering refused attempts was rejected: that memory ends with the leader's term.
 A revocation is monotonic, so it needs no condition. After a timeout, the error says that the outcome is unknown.
 
-**Test.** `tests/coordinator/test_delayed_requests.py` delivers every earlier request again after each of 30 random ones.
+**Test.** `tests/coordinator/api/test_operator_api.py` delivers every earlier request again after each of 30 random ones.
 
 **Cost.** One more linearizable read per change; not measured. A client of 0.3.0 sends no index, but is refused for its protocol version.
 

@@ -11,7 +11,7 @@ leader's. A difference of 2 s sufficed for a handover.
 **Fix.** A member counts as cut off only if a peer has received bytes from it after it fell silent at this replica.
 Waiting out the pause was rejected, because every real handover would take 3 s longer.
 
-**Tests.** `test_members_that_fall_silent_everywhere_cause_no_handover` in tests/coordinator/test_health.py. It uses the
+**Tests.** `test_members_that_fall_silent_everywhere_cause_no_handover` in tests/coordinator/monitoring/test_health.py. It uses the
 new report, so it was checked by counting every heard member as recent, which fails its assertion.
 The tester's script passes.
 

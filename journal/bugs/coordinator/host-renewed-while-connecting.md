@@ -8,7 +8,7 @@
 
 **Fix.** A client's connection keeps the serial with which it began, and the host compares with that.
 
-**Tests.** `test_host_reconnects_after_a_renewal_during_its_start` in tests/coordinator/test_host_session.py
+**Tests.** `test_host_reconnects_after_a_renewal_during_its_start` in tests/coordinator/workers/test_host_pool.py
 fails without the fix. The tester's script passes.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ been loosened to 6 s.
 
 **Fix.** The host counts its replica's silence in its health intervals of 0.25 s. The manual says 4.5 s again.
 
-**Tests.** `test_host_leaves_a_silent_replica_whatever_the_phase_of_its_pings` in tests/coordinator/test_host_session.py
+**Tests.** `test_host_leaves_a_silent_replica_whatever_the_phase_of_its_pings` in tests/coordinator/workers/test_host_pool.py
 fails without the fix. An independent model tester's probe measured 4.5, 4.3 and 4.3 s, against 5.4, 4.6 and 5.6 s
 before.
 

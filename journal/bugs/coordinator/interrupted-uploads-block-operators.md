@@ -12,4 +12,4 @@ is confirmed after 100 s, behind the chunks. `status` took 29.5 s, against 28.5 
 
 **Cost.** Closed connections can leave 256 calls of each request type.
 
-**Test.** `tests/coordinator/test_interrupted_uploads.py`.
+**Test.** `tests/coordinator/api/test_uploads.py`.

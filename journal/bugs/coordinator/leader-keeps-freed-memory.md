@@ -14,4 +14,4 @@ Neither `gc.collect()` nor `MALLOC_ARENA_MAX=1` helped.
 
 **Cost.** The next job faults those pages in again, and an allocation waits while its arena is trimmed. Neither was measured.
 
-**Test.** `tests/coordinator/test_heap.py`.
+**Test.** `tests/coordinator/test_replica.py`.

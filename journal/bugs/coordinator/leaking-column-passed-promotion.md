@@ -1,6 +1,6 @@
 # A model of a table with a leaking column was promoted
 
-**Found by** one failure of `tests/coordinator/test_table_corruptions.py`, in the case `9-empty_for_fraud`.
+**Found by** one failure of `tests/coordinator/jobs/test_table_corruptions.py`, in the case `9-empty_for_fraud`.
 
 **Cause.** The reference rows contradict the members, so some rounds discard their scores or lower their weights. The job then learns the
 leak more slowly, and its model can be harmful. Only the check of the separation objected, and it was near its limit:

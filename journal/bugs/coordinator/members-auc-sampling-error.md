@@ -1,6 +1,6 @@
 # The error of the members' AUC refused good warm starts
 
-**Found by** intermittent failures of `tests/coordinator/test_table_corruptions.py`.
+**Found by** intermittent failures of `tests/coordinator/jobs/test_table_corruptions.py`.
 
 **Symptom.** A warm start that was 0.001 better than its parent on the same rows was refused, because the AUC "fell from
 0.838 to 0.826 on the members' rows", on a table that happened to be harder.

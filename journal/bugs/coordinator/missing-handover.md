@@ -12,7 +12,7 @@ quorum and it does not. Judging only at the leader was rejected, because the rol
 replicas that both lack those members.
 
 **Tests.** The property test `test_replica_is_unreachable_exactly_if_only_its_peer_has_the_quorum` in
-tests/coordinator/test_health.py fails its assertion with the rule removed. In the tester's probe, the job continues in
+tests/coordinator/monitoring/test_health.py fails its assertion with the rule removed. In the tester's probe, the job continues in
 both cases.
 
 **Cost.** Fewer than half of the members can now cause a handover, but only members that could stop the job by staying
@@ -28,5 +28,5 @@ between B and the leader. Nothing committed for 60 s. The leader got no health r
 that was not impaired. An unreachable replica now forwards its peers' reports for one hop, and names the healthy peers that it hears.
 The leader resigns to it, and it brings B's log up to date and resigns in turn. That costs two elections. The tests are
 `test_leadership_reaches_a_healthy_replica_through_an_impaired_peer` and, with real processes, the last one in
-tests/coordinator/test_availability.py. B reports only the members in its own log, so those first enrolled after the cut do not count.
+tests/coordinator/jobs/test_availability.py. B reports only the members in its own log, so those first enrolled after the cut do not count.
 That version caused [endless elections](../replication/unelectable-successor.md), and probes have replaced its list of healthy peers.

@@ -8,4 +8,4 @@
 
 **Fix.** The leader returns the version that the promotion replaced. After a lost response, the command names none.
 
-**Test.** `tests/coordinator/test_concurrent_operators.py`.
+**Test.** `tests/coordinator/api/test_operator_api.py`.

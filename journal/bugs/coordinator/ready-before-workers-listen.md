@@ -11,4 +11,4 @@ and readiness has no other check of the workers.
 **Fix.** Readiness requires a heartbeat from every current worker, which the new field `ReplicaStatus.has_listening_workers`
 reports. Elections do not use it. A replica is now also unready while it replaces a worker.
 
-**Test.** `tests/coordinator/test_readiness.py`.
+**Test.** `tests/coordinator/test_replica.py`.

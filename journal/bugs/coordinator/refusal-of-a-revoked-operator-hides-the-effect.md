@@ -11,4 +11,4 @@ certificate is revoked" had promoted its version.
 **Fix.** Both use `is_outcome_unknown`: a refusal of the client's certificate or protocol says nothing about an earlier copy of the
 request. The error keeps its type, and states the unknown outcome.
 
-**Test.** `tests/coordinator/test_overlapping_requests.py`.
+**Test.** `tests/coordinator/api/test_operator_api.py`.

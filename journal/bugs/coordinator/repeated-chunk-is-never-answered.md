@@ -10,4 +10,4 @@ answer for over 50 s. Before the change, both were refused within 5 s.
 
 **Fix.** [That change](concurrent-uploads-all-fail.md) was undone.
 
-**Test.** `tests/coordinator/test_concurrent_operators.py`.
+**Test.** `tests/coordinator/api/test_operator_api.py`.

@@ -11,7 +11,7 @@
 A job of 0.1.0 stored no digest of its tables, so its ID is still refused. A job file that names today's default objective
 counts as one without that key, when it is compared with a job of 0.2.0.
 
-**Tests.** `tests/coordinator/test_jobs.py` and `tests/upgrade/test_daily_deployments.py`. The latter also fails if a new
+**Tests.** `tests/coordinator/jobs/test_lifecycle.py` and `tests/upgrade/test_daily_deployments.py`. The latter also fails if a new
 key or default changes the digest of a released job.
 
 **Cost.** One read of the job list per submission with an ID; not measured.

@@ -12,4 +12,4 @@ share the log's connection. The operator is now refused after 1.1 s, and cannot 
 
 **Cost.** Two operators can [revoke each other across a failover](operators-revoke-each-other.md).
 
-**Test.** `tests/coordinator/test_interrupted_uploads.py`. The expected failure had replaced the revocation list with a mock, so the test now uses the real one.
+**Test.** `tests/coordinator/api/test_uploads.py`. The expected failure had replaced the revocation list with a mock, so the test now uses the real one.

@@ -11,7 +11,7 @@
 **Fix.** A host also receives the other replicas' lists, and adds each serial that a majority of all replicas reports.
 A host that reaches no majority cannot learn it.
 
-**Test.** `test_host_leaves_a_revoked_replica_that_reaches_no_peer` in `tests/coordinator/test_worker_hosts.py`.
+**Test.** `test_host_leaves_a_revoked_replica_that_reaches_no_peer` in `tests/coordinator/workers/test_worker_hosts.py`.
 
 **Cost.** One idle connection from each host to each other replica's control port. Where that port is closed, the host
 dials it every 1 to 2 s, and serves as before.

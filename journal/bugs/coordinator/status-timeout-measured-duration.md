@@ -10,4 +10,4 @@ Without that reuse, `status` took 21 s and could not read the newest job. With i
 
 **Cost.** A replica that answers pings but no request delays both commands by 62 s instead of 2 s. A paused one still costs 2 s.
 
-**Test.** `tests/coordinator/test_slow_status.py`.
+**Test.** `tests/coordinator/api/test_uploads.py`.

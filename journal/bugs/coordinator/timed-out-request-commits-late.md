@@ -15,4 +15,4 @@ A revocation is proposed at once, but confirmed only after the pending changes.
 
 **Cost.** A request waits for the commit of each change that precedes it.
 
-**Test.** `tests/coordinator/test_overlapping_requests.py`.
+**Test.** `tests/coordinator/api/test_operator_api.py`.

@@ -8,5 +8,5 @@
 - **Cause:** Cells that are named like a timestamp or an ID (`at`, `id`) counted as columns of an earlier model, so the
   row confirmed itself.
 - **Fix:** Only the job file and earlier models confirm a header.
-- **Test:** `tests/data/test_csv_confirmation.py`.
+- **Test:** `tests/data/holdout/test_csv_confirmation.py`.
 - **Cost:** None.

@@ -7,7 +7,7 @@
 - **Cause:** `may_be_quantity` also accepted 32 or fewer values, and `_fit_numeric` makes each of at most 29 a knot. Rounding keeps an integer
   that is less than 40 from its neighbour. Quantities are not dropped at `MAX_INPUT_WIDTH`.
 - **Fix:** That change is undone.
-- **Test:** `tests/data/test_text_codes.py`.
+- **Test:** `tests/data/fitting/test_categories.py`.
 - **Cost:** Such a column has no order again, unless `features.numeric` lists it.
 - **Second undone attempt:** Inferring Parquet text like CSV text takes one line less, and gives both formats one feature. But the column's knots then
   hold values that were hidden, so `test_knots_contain_no_hidden_value` failed.

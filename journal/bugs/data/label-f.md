@@ -7,5 +7,5 @@
   disabled it too.
 - **Fix:** `LabelReader` collects the spellings of the whole table. The check, also that of a member's partitions,
   applies unless the job lists `F`.
-- **Test:** `tests/data/test_label_spellings.py`.
+- **Test:** `tests/data/encoding/test_labels.py`.
 - **Cost:** Not measured.

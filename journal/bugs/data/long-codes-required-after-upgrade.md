@@ -7,5 +7,5 @@
 - **Resolution:** The code is unchanged, because ignoring the column was the bug. The changelog's upgrade step applies:
   get the members' consent, or list the column in `features.ignore`. Only the latter helps a member without the column.
   Long `card_code` and `customer_code` columns become features too, with the indicators, lookups and hidden values of short codes under those names.
-- **Test:** `tests/data/test_text_codes.py`.
+- **Test:** `tests/data/fitting/test_categories.py`.
 - **Cost:** Without that step, those members still decline.

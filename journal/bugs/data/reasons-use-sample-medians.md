@@ -6,4 +6,4 @@
 - **Cause:** `profile_table` takes a number's `typical_value` from its sample of `PROFILE_ROW_COUNT` rows.
 - **Fix:** It comes from all batches, as the mode does. Stored models keep their values.
 - **Cost:** A submission sorts each numeric column again: 0.9 to 1.8 s for 200,000 rows of 500 columns, and twice with a promoted model.
-- **Test:** `tests/data/test_reason_medians.py`.
+- **Test:** `tests/data/fitting/test_profiling.py`.

@@ -15,5 +15,5 @@
   and 2,488 not at all. Now all are exact, as are 3,000 standard files.
 - **Failed attempt:** judging RFC 4180 by one line broke standard cells with line breaks. So the decision waits for the
   next quote, the end of the file or the limit of a quoted row.
-- **Test:** `tests/data/test_writer_dialects.py`.
+- **Test:** `tests/data/csv/test_writer_dialects.py`.
 - **Cost:** Not measured.

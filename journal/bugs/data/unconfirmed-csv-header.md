@@ -14,6 +14,6 @@
 - **Rejected:** always requiring a second name, which would refuse every ordinary table with a label `fraud` of `fraud` and
   `legit`. Treating each default spelling as a label, which would refuse a column `y` of 0 and 1.
 - **Limit:** a file that lacks its header and also has an invalid first row, with a word as its amount, is the same as a valid file.
-- **Test:** `tests/data/test_csv_confirmation.py`. It replaces an expected failure of `detect_layout`, which cannot decide the case
+- **Test:** `tests/data/holdout/test_csv_confirmation.py`. It replaces an expected failure of `detect_layout`, which cannot decide the case
   alone, and covers both of its tables' first cells through `read_holdout`.
 - **Cost:** a first job on such a table without decimals must name one column in its job file.

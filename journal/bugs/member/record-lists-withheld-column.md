@@ -5,4 +5,4 @@
   The line's `consent` finding is right, and the report has no statistic of that column.
 - **Cause:** `DataLoader.load_rows` puts `spec.column_names` in `CheckedRows.columns`, which only the record uses.
 - **Fix:** That list omits `withheld_columns`, at no cost.
-- **Test:** `tests/member/test_recorded_columns.py`.
+- **Test:** `tests/member/test_member_state.py`.

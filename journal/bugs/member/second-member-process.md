@@ -12,6 +12,6 @@ locked the directory.
 of the directory on another machine escapes that lock, and is covered by [the request for lost
 uploads](../rounds/lost-helper-upload.md).
 
-**Tests.** tests/member/test_directory_lock.py fails without the fix. The tester's script passes.
+**Tests.** tests/member/test_member_state.py fails without the fix. The tester's script passes.
 
 **Cost.** A member must have exited before its successor starts.

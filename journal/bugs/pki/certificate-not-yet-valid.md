@@ -11,7 +11,7 @@ leading and stayed ready. A renewal from a clock two hours ahead had the same ef
 impaired, so it hands over and is not ready.
 
 **Tests.** `test_renewal_is_used_only_once_it_is_valid` in tests/pki/test_certificates.py and
-`test_replica_whose_clock_precedes_its_certificate_is_not_ready` in tests/coordinator/test_certificate_changes.py fail
+`test_replica_whose_clock_precedes_its_certificate_is_not_ready` in tests/coordinator/test_replica.py fail
 without the fix. The tester's two scripts pass.
 
 **Cost.** Twelve `stat` calls a second on each replica's event loop.

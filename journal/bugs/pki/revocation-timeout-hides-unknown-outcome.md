@@ -10,4 +10,4 @@ was revoked. A link that was cut in both directions gave the same error, and no 
 
 **Fix.** Every timeout of `AsyncCluster.revoke` says so. No cost.
 
-**Test.** `tests/cli/test_confirmed_requests.py`.
+**Test.** `tests/cli/test_main.py`.

@@ -23,4 +23,4 @@ now requests them with that term, so the candidate's holder serves it.
 **Open.** If a term in between has no proven entry, the repair still waits where K is the last entry of its segment (`tests/known_issues/test_log_format_2.py`),
 or that replica has lost the header of K + 1 too. The same files arise if K - 1 was that term's only entry, and the candidate comes from a copied backup.
 
-**Test.** `tests/replication/test_adjacent_format_2_headers.py`.
+**Test.** `tests/replication/storage/test_released_formats.py`.

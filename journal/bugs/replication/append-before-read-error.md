@@ -12,4 +12,4 @@ so the first append can precede the error of the scrub's read.
 
 **Cost.** A start reads one more block, and waits for its error if it is unreadable.
 
-**Tests.** The cases of `tests/replication/test_unreadable_block.py` with `is_scrubbed=False`.
+**Tests.** The cases of `tests/replication/storage/test_read_errors.py` with `is_scrubbed=False`.

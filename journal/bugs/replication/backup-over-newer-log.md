@@ -17,7 +17,7 @@ for a segment's first. A scripted test then showed that a torn gap could count a
 
 **Formats 1 and 2** name no predecessor. But every release begins a term with an empty entry, so an entry with data follows
 one of its own term, and that now counts as its link. With such headers, the workload `files` failed in 21 of 1,000 schedules
-before, and in 2 after; its segments hold 8 entries. Tests: `tests/replication/test_format_2_headers.py`.
+before, and in 2 after; its segments hold 8 entries. Tests: `tests/replication/storage/test_chain.py`.
 
 **Limits** for those formats (`tests/known_issues/test_log_format_2.py`).
 
@@ -29,7 +29,7 @@ before, and in 2 after; its segments hold 8 entries. Tests: `tests/replication/t
   and that term's only entry is the one with the damaged headers. Accepting the copy would then change a committed entry.
   Consecutive terms exclude that, and [are repaired](adjacent-lost-headers.md).
 
-**Tests.** `tests/replication/test_mixed_histories.py`. The workload `files` changes or loses a committed entry in 25
+**Tests.** `tests/replication/storage/test_chain.py`. The workload `files` changes or loses a committed entry in 25
 of 500 schedules on the replication package of 0.3.0.
 
 **Cost.** Log format 3, and one more slot read per segment at a start (not measured).

@@ -10,4 +10,4 @@
 **Fix.** `Repair` requests only the parts for which `LogStore.needs_copy` holds, which excludes deferred entries.
 No second copy triggers a deferred write any more, so the repair of a header now retries it too.
 
-**Test.** `tests/replication/test_deferred_repair_batches.py`.
+**Test.** `tests/replication/consensus/test_repair.py`.

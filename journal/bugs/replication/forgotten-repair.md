@@ -15,7 +15,7 @@ without any copy would stop all commits.
 **Why the simulator missed it.** Its checker read every committed entry after each start, and that read queued the
 repair. With the new faults alone, 0 of 200 schedules detected the mutation `forgotten-repair`; without that read, 68 did.
 
-**Tests.** `tests/replication/test_interrupted_repair.py`. The workload `files` shows the bug in 173 of 500 schedules
+**Tests.** `tests/replication/consensus/test_repair.py`. The workload `files` shows the bug in 173 of 500 schedules
 on the replication package of 0.3.0.
 
 **Cost.** Log format 3. After a deleted file, the replica reads its whole log before it is ready: by calculation,

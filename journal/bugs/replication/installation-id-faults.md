@@ -33,4 +33,4 @@ with a fast clock, and was undone. Test: `tests/known_issues/test_restore_order.
 With real processes, none of the other four cases shows any more.
 
 The fix changed every random schedule, and only rare ones detect the mutations `no-crash-vectors` and `truncate-at-damage`. So
-`tests/replication/test_recovery.py` has a scripted schedule for each, besides the random ones with the seeds 34673 and 851. On each of ten seeds, it must pass without the mutation, and lose an entry with it.
+`tests/replication/consensus/test_recovery.py` has a scripted schedule for each, besides the random ones with the seeds 34673 and 851. On each of ten seeds, it must pass without the mutation, and lose an entry with it.

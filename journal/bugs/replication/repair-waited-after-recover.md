@@ -16,7 +16,7 @@ replaced in order.
 **Failed attempt.** Linking through any repaired header accepted a stale entry of a copied backup in format 2, whose headers
 name no previous term (`test_copied_backup_of_format_2_is_replaced_before_a_gap`). A term's first header of those formats links nothing now.
 The candidate before it is requested too, and a peer's equal header proves that candidate and the earlier ones
-(`tests/replication/test_format_2_headers.py`; 37 of 40 seeds fail without that request).
+(`tests/replication/storage/test_chain.py`; 37 of 40 seeds fail without that request).
 
 **Tests.** `test_lost_headers_at_term_changes_are_repaired`, and
 `test_nonadjacent_lost_headers_with_one_intact_copy_are_repaired` (37 of 40 seeds fail without the fix).

@@ -7,6 +7,6 @@ gave an `IndexError`.
 
 **Fix.** It goes to each peer asked.
 
-**Test.** `test_single_replica_keeps_running_with_a_damaged_entry` in tests/replication/test_repair.py.
+**Test.** `test_single_replica_keeps_running_with_a_damaged_entry` in tests/replication/consensus/test_repair.py.
 
 **Cost.** None.

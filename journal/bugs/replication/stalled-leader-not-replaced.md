@@ -12,7 +12,7 @@ still sends heartbeats.
 to an unimpaired replica other than that leader, directly or through one peer. Probes now name their sender's successors.
 Without that condition, a slow leader that alone reaches the members would lose its role to a replica that cannot train.
 
-**Tests.** tests/replication/test_stalled_leader.py; five of its cases fail without the fix. Of 500 random partitions with a
+**Tests.** tests/replication/consensus/test_slow_disks.py; five of its cases fail without the fix. Of 500 random partitions with a
 blocked leader, 23 stopped commits despite an electable, unimpaired replica before the fix, and none after it. The tester's case now has a gap of
 8.6 s (two runs).
 

@@ -13,4 +13,4 @@ one that verifies, because the intact bytes may be in the page cache only.
 If the error hid a header in both the segment and its index, the same task reads that segment's records again. It accepts a header
 only if `chain` links it to the log, as a start would.
 
-**Test.** `tests/replication/test_transient_read_error.py`.
+**Test.** `tests/replication/storage/test_read_errors.py`.

@@ -17,7 +17,7 @@ Probes change no term, crash vector or log.
 **Rejected without a trial.** A backoff after a failed handover only slows the elections. Pre-vote responses show the links only of
 a replica that has no leader, so they do not cover the intermediate leader.
 
-**Tests.** tests/replication/test_handover_partitions.py; 21 of its 85 cases fail without the fix. Its property, over 600 random
+**Tests.** tests/replication/consensus/test_handover.py; 21 of its 85 cases fail without the fix. Its property, over 600 random
 partitions with fixed impairments:
 
 | Partitions with | Before da542ba | da542ba | Probes |
@@ -31,7 +31,7 @@ gap under the one-way cut was 9.0 s (one run).
 
 **Probes alone were not enough.** The forwarded report still impaired all four replicas, one after another. The tester's case then had
 2 elections and a gap of 11.5 s. P now forwards only the reports of a replica to which it could hand over
-(tests/coordinator/test_health_forwarding.py). The case then had no election, and 42 versions as before da542ba (one run).
+(tests/coordinator/monitoring/test_health.py). The case then had no election, and 42 versions as before da542ba (one run).
 
 **Cost.** A new message type. While a replica is impaired, each replica sends each peer about ten small probes per second on each of two connections.
 A direct handover waits for a few ticks of probes, and an indirect one for two election timeouts.

@@ -8,6 +8,6 @@
 | A holder that stopped after the middle of a job counted as present, and its pattern's recall fell from 0.38 to 0.31-0.34 | Any update in the second half sufficed | It also needs one in the last 8 rounds |
 | Tolerated losses on one table added up if only `reference` changed | Both tables' digests were compared | Only that of `holdout` is |
 
-**Test.** `tests/rounds/test_promotion.py`.
+**Test.** `tests/rounds/policy/test_promotion.py`.
 
 **Cost.** After a rollback, an absence can delay three more tables. The 8 rounds were not tuned.

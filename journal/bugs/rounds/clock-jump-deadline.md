@@ -15,7 +15,7 @@ keeps the deadline.
 from an outage. A real outage of that length still fails the job, as the manual says; so the tester's probe, which cuts
 the replicas off for longer than the deadline, still reports a failed job.
 
-**Tests.** `test_clock_jump_does_not_move_the_round_deadline` in tests/rounds/test_job_outcomes.py fails without the
+**Tests.** `test_clock_jump_does_not_move_the_round_deadline` in tests/rounds/policy/test_member_outcomes.py fails without the
 fix.
 
 **Cost.** A follower that applies a version late starts its deadline that much later.

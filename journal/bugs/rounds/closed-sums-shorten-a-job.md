@@ -28,4 +28,4 @@ Three first jobs of three rounds with generous ceilings ended at most 0.0012 bel
 **Cost.** A new record type, and a field in `HelperKey`. Each repetition starts an epoch, in which every key that a member receives has a
 broadcast. Repetitions count towards `round_deadline_seconds`, and each has a round's waits.
 
-**Tests.** `tests/rounds/test_closed_sums_in_short_jobs.py`, `tests/rounds/test_repeated_rounds.py` and `test_repeated_rounds_have_no_violation`.
+**Tests.** `tests/rounds/leader/test_job_leader.py`, `tests/rounds/leader/test_job_leader.py` and `test_repeated_rounds_have_no_violation`.

@@ -13,4 +13,4 @@ the worker's own epoch, which may be older than the payload's, and `Subscription
 
 **Cost.** Its member gets `expired` at the next version, instead of `malformed` at once. The test of a payload that is repeated in the next epoch expects that.
 
-**Test.** `tests/rounds/test_deposed_leader_receipt.py`.
+**Test.** `tests/rounds/worker/test_subscriptions.py`.

@@ -16,4 +16,4 @@ from its election, but only if the log shows no other election since the newest 
 
 **Cost.** After a round's [fifth election](second-election-ends-the-wait.md), a member that reconnects slowly can miss waiting rounds, as in 0.3.0.
 
-**Test.** `tests/rounds/test_restarted_waits.py`.
+**Test.** `tests/rounds/leader/test_participation_tracker.py`.

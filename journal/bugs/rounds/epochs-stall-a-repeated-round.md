@@ -14,4 +14,4 @@ Before [the wait had two timeouts](repeated-round-omits-a-slow-member.md), the n
 
 **Open.** Epochs within one timeout still stall it, as worker restarts every 5 s did: `tests/known_issues/test_reopened_rounds.py`.
 
-**Test.** `tests/rounds/test_reopened_rounds.py`.
+**Test.** `tests/rounds/leader/test_participation_tracker.py`.

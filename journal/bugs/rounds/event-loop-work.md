@@ -22,6 +22,6 @@ steps also grew with the input:
 The dashboard cancels a request for a report after its read budget. The thread therefore continues, and its result answers the next
 request until the job changes. While a job of that size runs, the page can lack the table of members.
 
-**Tests.** `tests/rounds/test_event_loop_work.py` and `tests/coordinator/test_job_reports.py`; `benchmarks/faults/large_holdout.py` runs real processes.
+**Tests.** `tests/rounds/replica/test_resource_bounds.py` and `tests/coordinator/api/test_job_reports.py`; `benchmarks/faults/large_holdout.py` runs real processes.
 
 **Cost.** One more exchange with the workers per 16 chunks of a shard, and one more task per round. The reports of four jobs stay in memory. Not measured.

@@ -27,6 +27,6 @@ with 39% of the weight, and five seeds. An objection needs less than 0.6 of the 
 
 So false scores can still tip a close comparison, above all where most members have about one fraud row. A member whose scores are too good is not named.
 
-**Test.** `tests/rounds/test_member_auc.py`.
+**Test.** `tests/rounds/policy/test_member_auc.py`.
 
 **Cost.** The cap discards precision, which the returned effective row count states. With few fraud rows, an objection therefore needs a larger difference.

@@ -8,6 +8,6 @@
 
 **Fix.** A helper whose certificate has changed ends the epoch, so the next key is signed with the new one.
 
-**Test.** tests/rounds/test_helper_renewal.py.
+**Test.** tests/rounds/roles/test_helper.py.
 
 **Cost.** A renewal of the helper during a job repeats one round. Three `stat` calls per ping on the helper.

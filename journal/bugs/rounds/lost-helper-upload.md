@@ -19,7 +19,7 @@ At 1 Mbit/s, interleaved uploads take over 10 s each, and the overload test meas
 limit of 1.2. A member now ignores the request while its upload waits for credit.
 
 **Tests.** `test_delayed_upload_does_not_replace_a_newer_one` and the seeded
-`test_round_closes_whichever_uploads_reach_the_helper` in tests/rounds/test_helper_uploads.py fail without the fix. The
+`test_round_closes_whichever_uploads_reach_the_helper` in tests/rounds/roles/test_helper.py fail without the fix. The
 tester's script passed 5 of 5 runs.
 
 **Cost.** One new message from a replica to its workers. A round that needs a lost upload takes 10 s longer.

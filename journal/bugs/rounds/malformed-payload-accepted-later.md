@@ -12,4 +12,4 @@ refused in every other epoch. This holds on the leader's route too, where a weak
 
 **Cost.** It changes the unreleased member protocol 4.
 
-**Test.** `tests/rounds/test_malformed_receipts.py`.
+**Test.** `tests/rounds/worker/test_subscriptions.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** It counts the distinct names.
 
-**Test.** `tests/rounds/test_reconnection.py`.
+**Test.** `tests/rounds/leader/test_participation_tracker.py`.

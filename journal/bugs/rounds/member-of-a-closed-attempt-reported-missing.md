@@ -10,4 +10,4 @@ data reports before a `RoundRepeated`.
 
 **Fix.** `add_repetition` marks the attempt's members as connected and clears their declines. The pending reports precede a `RoundRepeated`.
 
-**Test.** `tests/rounds/test_state_across_epochs.py`.
+**Test.** `tests/rounds/leader/test_participation_tracker.py`.

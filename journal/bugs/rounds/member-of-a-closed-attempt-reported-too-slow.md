@@ -9,4 +9,4 @@ The report called them "connected, but too slow for every waiting round".
 
 **Fix.** A member with an update in an attempt is `stopped`.
 
-**Test.** `tests/rounds/test_attempt_outcomes.py`.
+**Test.** `tests/rounds/policy/test_member_outcomes.py`.

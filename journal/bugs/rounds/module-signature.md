@@ -6,6 +6,6 @@
 - **Fix:** the leader stores a `ModuleSignature` with the job: parameter names and shapes, and scores for fixed weights and rows.
   Every process orders the weights by it, and refuses a module that contradicts it or whose two instances disagree.
   A digest of the buffers would miss code, and depend on the processor's rounding. An older file's tensor names serve as its signature.
-- **Tests:** `tests/rounds/test_module_jobs.py`, `tests/client/test_modules.py`. The buffer script now expects the refusal of its job.
+- **Tests:** `tests/rounds/leader/test_submission.py`, `tests/client/test_modules.py`. The buffer script now expects the refusal of its job.
 - **Cost:** model format 4. A member prepares a module job again at its start, because the announcement has no signature; not measured.
   Older versions in the log, and their flat files, have no signature.

@@ -6,5 +6,5 @@
 - **Cause:** The measurement returned one Boolean, so every optional column was recorded as needed.
 - **Fix:** `list_needed_columns` returns those that are needed separately, and the others only if they are needed
   together.
-- **Test:** `tests/rounds/test_promotion_alerts.py`.
+- **Test:** `tests/rounds/policy/test_promotion_alerts.py`.
 - **Cost:** No early exit from the up to 17 scoring passes; time not measured.

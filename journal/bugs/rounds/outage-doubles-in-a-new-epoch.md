@@ -14,4 +14,4 @@ The leader also keeps the newest quorum time across a job's epochs, which limits
 **What remains.** In a job's or a leader's first round, such a member can still double the outage (`tests/known_issues/test_first_round_outage.py`).
 That leader has measured no round, so the timer gets the same events as from an upload on a slow link, which a limit would discard.
 
-**Test.** `tests/rounds/test_first_round_outage.py` and `tests/rounds/test_restarted_waits.py`.
+**Test.** `tests/rounds/leader/test_participation_tracker.py` and `tests/rounds/leader/test_participation_tracker.py`.

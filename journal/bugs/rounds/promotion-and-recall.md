@@ -12,7 +12,7 @@ A second set of thresholds was rejected for optional columns: each subset of the
 tell an absent column from an empty cell. Asking members whether they lack the column would let one of them block every
 promotion. So the rule also holds back a model whose optional column every bank has.
 
-**Tests.** `tests/rounds/test_promotion_alerts.py` and `tests/client/test_table_verdicts.py`.
+**Tests.** `tests/rounds/policy/test_promotion_alerts.py` and `tests/client/jobs/test_holdout_checks.py`.
 
 **Cost.** One manual promotion for an informative optional column. The time was not measured.
 

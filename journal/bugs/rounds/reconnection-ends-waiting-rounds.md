@@ -22,4 +22,4 @@ member, and a longer one delays every job with an absent member. So the timeout 
 
 **Cost.** An absent member delays the waiting rounds until 5 s after its disconnection, and after a round's first election.
 
-**Test.** `tests/rounds/test_reconnection.py`.
+**Test.** `tests/rounds/leader/test_participation_tracker.py`.

@@ -14,4 +14,4 @@ Reporting the old update to the timer would miss a slow computation, because the
 
 **Cost.** A connected, silent member delays a repeated waiting round by 12 s instead of 6 s.
 
-**Test.** `tests/rounds/test_state_across_epochs.py`.
+**Test.** `tests/rounds/leader/test_participation_tracker.py`.

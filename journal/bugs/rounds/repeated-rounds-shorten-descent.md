@@ -12,4 +12,4 @@ A limit of 3 gives no damped step, and a limit of 4 gives two.
 
 **Fix.** The length is computed from the requested rounds. The honest jobs then reached 0.891, 0.895 and 0.909. It has no known cost.
 
-**Test.** `tests/rounds/test_repeated_rounds.py`.
+**Test.** `tests/rounds/leader/test_job_leader.py`.

@@ -8,6 +8,6 @@
 
 A revoked member with a new certificate also sent updates that no quorum counted. It now waits for its enrollment.
 
-**Tests.** `tests/rounds/test_revocation.py`.
+**Tests.** `tests/rounds/policy/test_admission.py`.
 
 **Cost.** One round is repeated per such record during a job.

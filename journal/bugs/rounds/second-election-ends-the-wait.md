@@ -15,4 +15,4 @@ The newest version's members would be too few, because a prompt round omits the 
 **What remains.** After a fifth election, a reconnecting member can miss waiting rounds (`tests/known_issues/test_slow_reconnection.py`).
 A new leader cannot tell it from a failed member, so without a limit the round would never commit.
 
-**Test.** `tests/rounds/test_state_across_epochs.py`.
+**Test.** `tests/rounds/leader/test_participation_tracker.py`.

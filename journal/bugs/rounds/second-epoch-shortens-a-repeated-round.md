@@ -12,4 +12,4 @@ It had the member before [the fix of a stall](epochs-stall-a-repeated-round.md).
 
 **Cost.** A silent member delays the round until 12 s after the attempt, also if an epoch starts earlier.
 
-**Test.** `tests/rounds/test_reopened_rounds.py`.
+**Test.** `tests/rounds/leader/test_participation_tracker.py`.

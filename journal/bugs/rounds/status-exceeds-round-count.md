@@ -8,4 +8,4 @@
 
 **Fix.** A repeated round [is no longer a version](closed-sums-shorten-a-job.md).
 
-**Test.** `tests/rounds/test_repeated_rounds.py`.
+**Test.** `tests/rounds/leader/test_job_leader.py`.

@@ -8,6 +8,6 @@ A model with AUC 0.987 on a leaking table and 0.656 on the members' rows was the
 **Fix.** They use the newest of the last four versions that has at least half of the best one's effective fraud scores. If none has both
 classes, the job is not promoted, unless `min_sum_rows` is below 32, where a class may never share scores.
 
-**Test.** `tests/rounds/test_voided_scores.py`.
+**Test.** `tests/rounds/policy/test_member_auc.py`.
 
 **Cost.** A job's last round reads three more versions; the time was not measured. Members that void all scores of a class in four rounds now block a promotion instead of forcing it.

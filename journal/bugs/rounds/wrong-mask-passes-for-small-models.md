@@ -16,4 +16,4 @@ the wrong masks of 81 values would still pass.
 
 **Cost.** Such a gradient takes 4 bytes per value instead of 2.5: at most 12 KB more per update. It changes the unreleased member protocol 4.
 
-**Test.** `tests/rounds/test_malformed_receipts.py` and `tests/masking/test_shares.py`.
+**Test.** `tests/rounds/worker/test_subscriptions.py` and `tests/masking/test_shares.py`.

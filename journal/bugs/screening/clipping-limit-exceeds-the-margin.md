@@ -52,7 +52,7 @@ On a busy host, a job in one process took about 1.3 times as long on `synth`, tw
 **What remains.** If both classes are clipped, the bias stays, as `tests/known_issues/test_row_clipping.py` shows. With 30,000 legitimate rows, this table loses 0.007 to 0.009
 against `sum_noise = 0`. A hostile member that takes both sums under the limit cost 0.0004 to 0.0066 on seven seeds.
 
-**Test.** `tests/training/test_clipping_bias.py`.
+**Test.** `tests/training/quality/test_clipping_bias.py`.
 
 **Cost with PyTorch,** measured by an independent model tester in one process. A member's update took 0.13 s instead of 0.024 s with the example network,
 and 7.6 s instead of 1.6 s with a small transformer on 30 columns. The latter exceeds the default `slow_member_timeout_seconds`.

@@ -11,4 +11,4 @@ for changed weights, or for a closed class.
 The pool rule found a real error: a restored trainer described its pool as empty until its first version. It now counts the entries at its creation.
 
 **Test.** `test_false_attempt_is_detected` in `tests/deterministic/test_schedule.py`, and
-`test_attempt_of_a_new_leader_describes_the_pool_of_its_base_version` in `tests/rounds/test_repeated_rounds.py`.
+`test_attempt_of_a_new_leader_describes_the_pool_of_its_base_version` in `tests/rounds/leader/test_job_leader.py`.

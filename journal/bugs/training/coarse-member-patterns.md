@@ -4,7 +4,7 @@
   members' 18,000 fraud rows, and the reference rows lack that pattern. Nobody is excluded.
 - **Cause.** [A noisy sum counted its distinct fraud rows](frequent-rows-with-clipping.md) against the step rows, which count with their copies.
   The members' share of the gradient falls from over 90% to about 40%, and clipping has already removed the pattern's frequency.
-- **Fix.** That change was undone, so its gains are lost. Test: `tests/training/test_coarse_member_patterns.py`.
+- **Fix.** That change was undone, so its gains are lost. Test: `tests/training/quality/test_coarse_member_patterns.py`.
 - **Failed attempt.** [Counting the step rows' distinct fraud rows](repeated-step-rows.md) passes that test, but fails another.
 
 | AUC on an independent table with the pattern, by seed | 0.3.0 | Before that change | After |

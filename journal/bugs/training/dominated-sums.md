@@ -7,7 +7,7 @@
 **Fix.** A prompt round leaves a class closed if one member has over 90% of its weight, and the absent members have as much as the other present ones,
 or unknown rows. Later rounds wait for slow members while those absent members matter. The history checker requires both the closing and its cause.
 
-**Tests.** `tests/training/test_dominated_sums.py`: the holder had 100% of four sums, and now has under 60% of each.
+**Tests.** `tests/training/leader/test_sum_planner.py`: the holder had 100% of four sums, and now has under 60% of each.
 
 **Cost.** One round without a step. Each later round of such a job can wait up to twice `slow_member_timeout_seconds`. Other jobs are unchanged.
 

@@ -18,7 +18,7 @@ All jobs are honest and have default settings. `tests/known_issues/test_equal_ro
 - **Symptom.** The table has eight continuous columns. Each fraud row also occurs with label 0, and members repeat their fraud rows 30 times.
   In `fedauc simulate`, two seeds give an AUC of .655 and .636, against .676 and .662 before.
 - **Cause.** `compute_class_overlap` is 1, so the copies lower the input noise and dropout.
-- **Fix.** The overlap is 0 if the step rows have a continuous input. `tests/training/test_relabelled_rows.py` shows it. The two jobs now reach .685 and .662.
+- **Fix.** The overlap is 0 if the step rows have a continuous input. `tests/training/quality/test_relabelled_rows.py` shows it. The two jobs now reach .685 and .662.
 - **Cost.** A table with over 256 fixed prices keeps the higher input noise. So does one with 3% of other amounts, which has .803 instead of .808.
 
 ## Hundreds of fixed prices

@@ -12,7 +12,7 @@
   All members then weigh about the same in both classes, which removes the signal of a column that differs between members.
   Generated coarse tables whose members have one distribution lost at most .003.
 - **Fix for coarse columns.** A batch loses weight only if it is shorter, relative to its request, than the weighted median batch. Neither one member nor a minority of the weight sets that limit.
-  `labour` has .609, and .604 with `reference_fraction = 0` (seeds 101-105). Tests: `tests/training/test_coarse_columns.py` and `test_short_batches.py`.
+  `labour` has .609, and .604 with `reference_fraction = 0` (seeds 101-105). Tests: `tests/training/quality/test_coarse_columns.py` and `tests/training/member/test_batches.py`.
 - **Still open.** A burst of which no member has over 32 copies: `tests/known_issues/test_clipped_bursts.py`.
 
 | AUC before the fix, mean (worst) of five seeds, in one process | Default | `sum_noise = 0` |
@@ -26,7 +26,7 @@
 
 The copies still share one limit. If a row has over 32 times its member's median copy count, the member applies the rest of their loss coefficients to
 that row with its continuous inputs rounded to integers (`training/frequent_rows.py`). Five tables without such a row, two with repeated files, gave bit-identical weights.
-Tests: `tests/training/test_frequent_rows.py`, `test_frequent_fraud_rows.py`, `test_frequent_legitimate_rows.py` and `test_member_fraud_burst.py`.
+Tests: `tests/training/quality/test_frequent_rows.py`, `test_frequent_fraud_rows.py`, `test_frequent_legitimate_rows.py` and `test_member_fraud_burst.py`.
 
 | AUC, mean (worst) of seeds 101-105; * with `reference_fraction = 0` | 0.3.0 | Before | After |
 |---|---|---|---|

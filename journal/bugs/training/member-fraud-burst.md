@@ -6,4 +6,4 @@
 - **Cause.** [Clipping counts a row's copies once](frequent-rows-with-clipping.md), and only step rows restore their frequency.
   Those runs weighed the sum by its distinct rows; before that change the AUC was .50 to .60, and after its undo .52 to .55.
 - **Fix.** [The excess weight goes to a quantized row](frequent-rows-with-clipping.md#fix-the-excess-weight-goes-to-a-quantized-row), which also lists the costs and the open cases.
-  An audited `simulate` of such a table has an AUC of .879, and excludes nobody. Test: `tests/training/test_member_fraud_burst.py`.
+  An audited `simulate` of such a table has an AUC of .879, and excludes nobody. Test: `tests/training/quality/test_member_fraud_burst.py`.

@@ -6,6 +6,6 @@
 - **Cause:** the conversion assumed that a module computes the same function in every dtype.
 - **Fix:** the conversion covers these cases. Each block is also scored in float32, which counts wherever float64 fails or disagrees.
 - **Failed attempt:** float32 blocks that are padded to one size. Equal rows still got different scores.
-- **Test:** `tests/training/test_equal_rows.py`.
+- **Test:** `tests/training/holdout/test_equal_rows.py`.
 - **Cost:** a second copy of the module and a float32 pass, whose time was below the noise of a loaded host. Where float32
   counts, as for a module that reads a number's bits, equal rows may not tie, as in 0.3.0.

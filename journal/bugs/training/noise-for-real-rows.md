@@ -35,5 +35,5 @@ was clipped for twelve rounds; the lowest recall before was .21. The long fit to
 - **Failed attempt.** Remembering drops only after four of them doubled the closed rounds, for .9315 and .34 (18 seeds).
 - **Not built.** Noise that the leader and the helper each add would save the closed rounds, but no checker could recompute the aggregate.
 - The script for the copies expected scores in every version. A copy that skips closed sums, and allows at most 4 of 20, passes; one stayed closed.
-- **Tests.** `tests/training/test_opened_sums.py` compares the noise with the batches that members really used. The history checker's
+- **Tests.** `tests/training/leader/test_opened_sums.py` compares the noise with the batches that members really used. The history checker's
   rule `sum-noise` verifies every opened sum of an audited run.

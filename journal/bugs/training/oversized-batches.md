@@ -13,7 +13,7 @@ the class, the class stays closed. Later broadcasts limit each batch to its memb
 round, and has 20%. The test follows screening, so an excluded accomplice gives no gain either. A hostile batch that ignores its limit closes only sums
 that the other members' rows could not fill. The history checker has the same rule for unscreened rounds.
 
-**Tests.** `tests/training/test_weight_limits.py`, and `test_oversized_batch_must_not_gain_weight` for the checker.
+**Tests.** `tests/training/leader/test_sum_planner.py`, and `test_oversized_batch_must_not_gain_weight` for the checker.
 
 **Rejected.**
 

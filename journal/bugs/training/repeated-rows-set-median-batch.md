@@ -9,4 +9,4 @@
   and each equals its AUC before the median. The coarse `labour` table keeps .611, against .539 before the median.
 - **Failed attempt.** A median weighted by distinct rows alone fixed this table too, but lowered `labour` to .604.
 - **Limit.** Members with over a third of the distinct rows and half of the weight still keep the weight of their copies. Their counts resemble those of a coarse table.
-- **Tests.** `tests/training/test_short_batches.py`.
+- **Tests.** `tests/training/member/test_batches.py`.

@@ -19,7 +19,7 @@
   In one process, seeds 2101 to 2105 have a mean AUC of .648 before, .666 with the first change and .670 with both, as in the earlier build.
 - **Failed attempt.** Loss coefficients from scores with input noise left a loss of .013 to .014 in the test.
 - **Cost.** The sums also reveal roughly a frequent row's count in the other class. One seed of fixed prices has .808 instead of .812.
-- **Tests.** `tests/training/test_frequent_rows.py`, and `tests/known_issues/test_frequent_row_quality.py` for the open cases.
+- **Tests.** `tests/training/quality/test_frequent_rows.py`, and `tests/known_issues/test_frequent_row_quality.py` for the open cases.
   One job can name no honest holder by chance, so that expected failure requires this of twelve jobs.
 
 ## Fixed prices

@@ -38,7 +38,7 @@ A revoked member does not count, because its pattern may be false. So a removed 
 | That job's next-day AUC; report AUC | .9313 (.9298); .9449 (.9410) | .9334 (.9283); .9436 (.9425) |
 | The newly learned recall while another holder is absent | .31 (.28) | .32 (.28) |
 
-- **Test.** `tests/training/test_synthetic_anchor.py`.
+- **Test.** `tests/training/leader/test_synthetic_anchor.py`.
 - **Cost.** Up to 8 KB of state, and 2,560 more rows in each such round's preparation. While a holder is absent or slow, a false pattern is kept as well. Neither the time nor that was measured.
 
 ## Drift

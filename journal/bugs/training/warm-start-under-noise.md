@@ -22,5 +22,5 @@ pattern was .26 before and .27 after, and its AUC .9310 and .9293. Ten warm star
 These runs include [the noise for real rows](noise-for-real-rows.md).
 
 - **Failed attempts.** Without the other class's factor the test passes, but sums of all rows lose .007 AUC. Clipping before the hard negatives' weights changed nothing.
-- **Tests.** That test, unchanged; `test_only_an_early_gain_makes_a_warm_start_descend`; `tests/training/test_sampled_sums.py`.
+- **Tests.** That test, unchanged; `test_only_an_early_gain_makes_a_warm_start_descend`; `tests/training/contract/test_sampled_sums.py`.
 - **Cost.** A warm start whose large gain comes late continues with damped steps.

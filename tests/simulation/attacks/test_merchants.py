@@ -11,11 +11,10 @@ from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import TrainingEngine
 from testing.hostile_members import LoadedHonestSample, create_hostile_factory
 from testing.in_process import Consortium, run_rounds
-from tests.training.support import create_consortium
-from tests.training.test_local import MODEL
+from tests.training.support import PERCEPTRON, create_consortium
 
 MERCHANT_COUNT, HOSTILE_MEMBERS = 40, (0, 1)
-SETTINGS = TrainingSettings(model=MODEL)
+SETTINGS = TrainingSettings(model=PERCEPTRON)
 
 
 @pytest.fixture(scope="module")
@@ -43,7 +42,7 @@ def merchant_consortium():
 def measure_auc(consortium, attacks, **settings):
     *_, result = run_rounds(
         consortium,
-        TrainingSettings(model=MODEL, rounds=12, **settings),
+        TrainingSettings(model=PERCEPTRON, rounds=12, **settings),
         create_trainer=create_hostile_factory(consortium, HOSTILE_MEMBERS, attacks),
         evaluation_interval=100,
     )

@@ -13,7 +13,7 @@ from fedauc.simulation.checker.history import check_history
 from fedauc.simulation.members.simulated_member import create_conflicting_update
 from fedauc.simulation.recording import RecordedSession, Recorder
 from tests.rounds.harness import System
-from tests.rounds.test_job_outcomes import set_ceilings
+from tests.rounds.job_steps import set_ceilings
 
 ROW_COUNTS = [(400, 100), (40, 200), (50, 300), (20, 200), (0, 400), (30, 100)]
 

@@ -11,7 +11,7 @@ from fedauc.training.contract.interface import Validation
 from fedauc.training.leader.participation import Participation
 from fedauc.training.member.local import MemberTrainer
 from tests.rounds.harness import System
-from tests.rounds.test_job_outcomes import set_ceilings
+from tests.rounds.job_steps import set_ceilings
 from tests.simulation.checker.support import ROW_COUNTS, record_history
 
 REMAINDER_ROW_COUNTS = [*ROW_COUNTS[:5], (40, 100)]  # Member 3 has the only small fraud batch.

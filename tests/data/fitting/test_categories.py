@@ -1,0 +1,244 @@
+"""A spec and the files of its model cannot list a text that few held-out rows have."""
+
+from contextlib import suppress
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from fedauc.client.model_file import save_model
+from fedauc.client.onnx.export import export_onnx
+from fedauc.client.prediction import predict_table
+from fedauc.data.errors import DataError
+from fedauc.data.features.spec import (
+    MAX_BUCKET_COUNT,
+    CategoricalFeature,
+    FeatureSettings,
+    FeatureSpec,
+    list_source_inputs,
+)
+from fedauc.data.fitting import categories
+from fedauc.data.holdout.reading import read_holdout
+from fedauc.member.consent import Consent
+from testing.category_tables import create_shop_table, list_shops, start_warm
+from tests.client.support import create_basis_model, run_onnx_outputs
+from tests.data.support import create_table, fit_holdout, get_feature, replace_column, write_parquet
+
+TRANSFERS = [f"TRANSFER HOLDER{index} DE{index:020}" for index in range(60)]
+DESCRIPTORS = TRANSFERS * 10 + [f"SHOP {index % 20}" for index in range(3400)]
+TABLE = pa.table(
+    {
+        "amount": np.random.default_rng(0).lognormal(size=4000),
+        "descriptor": DESCRIPTORS,
+        "label": np.arange(4000) % 7 == 0,
+    }
+)
+
+
+def test_rare_values_have_weights_but_no_text_in_any_file(tmp_path):
+    holdout = fit_holdout(tmp_path, TABLE.drop_columns("amount"))
+    assert len(np.unique(holdout.features, axis=0)) > 0.95 * 80  # Some values share a bucket.
+    model = create_basis_model(holdout.spec)
+    save_model(model, tmp_path / "model.safetensors")
+    export_onnx(model, tmp_path / "model.onnx")
+    for path in tmp_path.glob("model.*"):
+        assert b"SHOP 7" in path.read_bytes()
+        assert b"holder" not in path.read_bytes().lower()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_features_do_not_depend_on_which_rare_values_the_table_has(tmp_path, seed):
+    features = []
+    for codes in np.random.default_rng(seed).permutation(9000)[:1800].reshape(2, -1):
+        table = create_shop_table([f"Z{code}" for code in codes] * 6 + ["Mall"] * 1000)
+        features.append(fit_holdout(tmp_path, table).spec.features)
+    assert features[0] == features[1]
+
+
+def test_warm_start_moves_the_rare_values_that_its_parent_lists_to_buckets(tmp_path):
+    values = tuple(dict.fromkeys(DESCRIPTORS))
+    spec = FeatureSpec((CategoricalFeature("descriptor", values[30:], values[:30]),))
+    parent = create_basis_model(spec)
+    model = start_warm(tmp_path, parent, TABLE)
+    assert b"HOLDER" not in msgspec.json.encode(model.feature_spec)
+    table = TABLE[:30]  # A rare value with an indicator is learned again.
+    np.testing.assert_allclose(predict_table(model, table), predict_table(parent, table), atol=1e-5)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_warm_starts_keep_all_scores_while_values_become_frequent_and_rare(tmp_path, seed):
+    generator, names = np.random.default_rng(seed), [f"Shop {index}" for index in range(3000)]
+
+    def draw_table(value_count):
+        values = generator.permutation(names[: 2 * value_count])[:value_count]
+        return create_shop_table([*values] * 5 + [*values[:6]] * 100)
+
+    model = parent = create_basis_model(fit_holdout(tmp_path, draw_table(6 + 4 * seed)).spec)
+    table = create_shop_table([*names, ""])
+    for value_count in 8, 200, 20, 1500:
+        model = start_warm(tmp_path, parent, draw_table(value_count))
+        expected = predict_table(parent, table)
+        np.testing.assert_allclose(predict_table(model, table), expected, atol=1e-5)
+        parent = create_basis_model(model.feature_spec)
+
+
+def test_added_columns_get_buckets_within_the_limit(tmp_path):
+    table = create_shop_table(list_shops(3000))
+    model = create_basis_model(fit_holdout(tmp_path, table).spec)
+    for column in "terminal", "store", "vendor":
+        table = table.append_column(column, table["merchant"])
+        model = start_warm(tmp_path, model, table)
+        assert get_feature(model.feature_spec, column).bucket_count > 3000
+    assert sum(f.bucket_count for f in model.feature_spec.features[1:]) <= MAX_BUCKET_COUNT
+
+
+def test_warm_start_can_ignore_a_column_of_its_parent(tmp_path):
+    parent = create_basis_model(fit_holdout(tmp_path, TABLE).spec)
+    model = start_warm(tmp_path, parent, TABLE, ignore=("descriptor",))
+    assert model.feature_spec.column_names == ["amount"]
+
+
+@pytest.mark.parametrize(("column", "has_weights"), [("email", False), ("contact", True)])
+def test_redacted_column_that_is_filled_later_is_not_listed(tmp_path, column, has_weights):
+    redacted = replace_column(TABLE, column, ["REDACTED", None] * 2000)
+    parent = create_basis_model(fit_holdout(tmp_path, redacted).spec)
+    table = replace_column(TABLE, column, [f"u{index % 500}@example.com" for index in range(4000)])
+    table = replace_column(table, "amount", np.random.default_rng(1).lognormal(size=4000))
+    spec = start_warm(tmp_path, parent, table).feature_spec
+    assert b"example.com" not in msgspec.json.encode(spec)
+    assert bool(get_feature(spec, column).bucket_count) == has_weights
+
+
+def test_public_column_is_listed_and_needs_only_standard_onnx(tmp_path):
+    spec = fit_holdout(tmp_path, TABLE, public=("descriptor",)).spec
+    assert set(TRANSFERS) < set(get_feature(spec, "descriptor").categories)
+    export_onnx(create_basis_model(spec), tmp_path / "model.onnx", standard_operators=True)
+    assert b"com.microsoft" not in (tmp_path / "model.onnx").read_bytes()
+
+
+def test_onnx_and_predict_match_the_same_spellings_of_hidden_values(tmp_path):
+    values = ["0", "1", "10", "1000", "-1", "0.1", "1.001", "Zoë & Co.", "L'Été", "東京", "1E3"]
+    table = pa.table({"x": values * 6 + ["common"] * 934, "label": np.arange(1000) % 2})
+    model = create_basis_model(fit_holdout(tmp_path, table, categorical=("x",)).spec)
+    generator = np.random.default_rng(0)
+    parts = [
+        ["", "", "", "-", "0", " ", '"', "+"],
+        [*values, "ZOË & CO", "l\u2019été", "COMMON", "NA", "", "x" * 300],
+        ["", "", "", ".", ",", ",000,", "'", " "],
+        ["", "", "", "0", "00", "000", "1", "01", "001"],
+        ["", "", "", "0", ".0", "; ", "."],
+    ]
+    columns = [generator.choice(choices, 4000) for choices in parts]
+    table = pa.table({"x": values + sorted(set(map("".join, zip(*columns, strict=True))))})
+    export_onnx(model, tmp_path / "model.onnx")
+    expected = predict_table(model, table)
+    assert len(np.unique(expected[: len(values)])) == len(values)
+    respelled = pa.table({"x": [" zoë & co ", "L\u2019ÉTÉ", "1,000.0", "010"]})
+    np.testing.assert_allclose(predict_table(model, respelled), expected[[7, 8, 3, 2]], atol=1e-6)
+    actual = run_onnx_outputs(tmp_path / "model.onnx", table)["score"]
+    np.testing.assert_allclose(actual, expected, atol=1e-5)
+
+
+def test_indicator_count_is_limited(tmp_path, monkeypatch):
+    def fit_feature(values):
+        table = create_shop_table(values)
+        return fit_holdout(tmp_path, table, public=("merchant",)).spec.features[1]
+
+    feature = fit_feature(["private"] * 4 + [f"shop{index % 150}" for index in range(2000)])
+    assert (len(feature.categories), len(feature.lookup_values)) == (16, 150 - 16)
+    assert fit_feature(["private"] * 4 + ["a", "b"] * 998).categories == ("a", "b")
+    monkeypatch.setattr(categories, "MAX_CATEGORIES", 30)
+    feature = fit_feature([f"shop{index % 99}" for index in range(2000)])
+    assert (len(feature.categories), len(feature.lookup_values)) == (30, 99 - 30)
+
+
+def test_codes_beside_points_stay_categories(tmp_path):
+    codes = [*(f"{index:04d}" for index in range(40)), "."] * 6
+    table = {"region": codes, "label": [index % 7 == 0 for index in range(len(codes))]}
+    assert len(fit_holdout(tmp_path, table, public=("region",)).spec.features[0].categories) == 41
+
+
+def read_table(directory, table, settings=None, **options):
+    path = write_parquet(directory / "rows.parquet", table)
+    return read_holdout(path, "label", settings or FeatureSettings(), **options)
+
+
+def test_warm_start_keeps_the_parents_inputs_and_adds_new_ones(tmp_path):
+    parent, table = read_table(tmp_path, create_table()).spec, create_table(seed=1)
+    for column, values in {
+        "city": ["OSLO", "Bern", "Zürich"] * 100,
+        "weekday": [1, 2, 8, None] * 75,
+        "a_new_column": np.arange(300) / 7,
+    }.items():
+        table = replace_column(table, column, values)
+    extended = read_table(tmp_path, table, parent_spec=parent)
+    indexes = list(map(list_source_inputs(parent, extended.spec).index, range(parent.input_width)))
+    expected = read_table(tmp_path, table, spec=parent).features
+    np.testing.assert_array_equal(extended.features[:, indexes], expected)
+    assert get_feature(extended.spec, "city").categories[-1] == "Bern"
+    assert get_feature(extended.spec, "weekday").levels[-1] == 8
+    assert extended.spec.column_names == [*parent.column_names, "a_new_column"]
+    assert extended.spec.input_width == parent.input_width + 4
+    repeated = read_table(tmp_path, table, parent_spec=extended.spec)
+    assert repeated.spec.features == extended.spec.features
+
+
+def test_daily_warm_starts_do_not_grow_without_bound(tmp_path):
+    spec, settings = None, FeatureSettings(public=("x",))
+    for day in range(20):
+        shops = [f"shop {day} {index % 30}" for index in range(300)]
+        table = {"x": shops, "label": np.arange(300) % 2}
+        holdout = read_table(tmp_path, table, settings, parent_spec=spec)
+        spec = holdout.spec
+        assert len(np.unique(holdout.features, axis=0)) == 30
+        assert spec.input_width <= 30 + 384
+
+
+# Integers as text: hidden values, the input limit, and codes that are equal as float32.
+
+
+def fit_columns(directory, columns, **settings):
+    indexes = np.arange(len(next(iter(columns.values()))))
+    table = pa.table(columns | {"amount": indexes % 50 / 3, "label": indexes % 7 == 0})
+    return fit_holdout(directory, table, **settings).spec
+
+
+def test_knots_contain_no_hidden_value(tmp_path):
+    accounts = [4_718_203 + 17 * index for index in range(20)]
+    cells = list(map(str, accounts)) * 6 + [None] * 1080
+    feature = get_feature(fit_columns(tmp_path, {"account": cells}), "account")
+    assert set(accounts).isdisjoint(feature.quantity.knots if feature.quantity else ())
+
+
+def test_700_columns_of_text_codes_are_accepted(tmp_path):
+    codes = np.random.default_rng(0).integers(4, size=(700, 200)).astype(str)
+    feature_count = 0
+    with suppress(DataError):
+        columns = {f"v{index}": cells for index, cells in enumerate(codes)}
+        feature_count = len(fit_columns(tmp_path, columns).features)
+    assert feature_count == 701
+
+
+@pytest.mark.parametrize(("ignore", "expected"), [((), ["terminal_id"]), (("terminal_id",), [])])
+def test_long_codes_need_consent_unless_they_are_ignored(tmp_path, ignore, expected):
+    codes = [str(4 * 10**14 + index) for index in range(200)]
+    spec = fit_columns(tmp_path, {"terminal_id": codes * 6}, ignore=ignore)
+    consent = Consent(label="label", columns=["amount"])  # The features of 0.3.0.
+    assert list(consent.list_refused_columns(spec.column_names)) == expected
+
+
+@pytest.mark.parametrize("name", ["card_code", "customer_code", "card_number", "terminal_id"])
+@pytest.mark.parametrize("code_count", [4, 30, 100, 200, 1200])
+@pytest.mark.parametrize("cell_type", [str, int])
+def test_long_codes_are_treated_as_short_codes(tmp_path, name, code_count, cell_type):
+    def summarize_feature(first_code):
+        """Return the reason for ignoring the column, or whether each value is text or a digest."""
+        cells = [cell_type(first_code + index % code_count) for index in range(1200)]
+        spec = fit_columns(tmp_path, {name: cells})
+        if name in spec.ignored_columns:
+            return spec.ignored_columns[name]
+        feature = get_feature(spec, name)
+        return list(map(type, feature.categories)), list(map(type, feature.lookup_values))
+
+    assert summarize_feature(4 * 10**15) == summarize_feature(10**18) == summarize_feature(4000)

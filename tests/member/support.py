@@ -1,0 +1,30 @@
+"""The messages that a member receives from its leader."""
+
+from fedauc.member.promoted_model import ModelFile, PromotionFollower
+from fedauc.protocol.member_messages import Assignment, RoundModel, encode_message
+from fedauc.protocol.promoted_model import PromotedModel, compute_model_digest, encode_stored_model
+from fedauc.training.contract.interface import MemberPlan
+from fedauc.training.contract.settings import TrainingSettings
+
+
+def create_message(log_index, model):
+    data = encode_stored_model(model)
+    return PromotedModel(log_index, compute_model_digest(data), data)
+
+
+def deliver_messages(directory, *messages):
+    """Start a member, and return its follower."""
+    follower = PromotionFollower(ModelFile(directory))
+    for message in messages:
+        follower.handle_promotion(message)
+        follower.update_store()
+    return follower
+
+
+PLAN = MemberPlan(TrainingSettings(), 1, 0, 1, (1, 1))
+ASSIGNMENT = Assignment(1, "job", "label", None, encode_message(PLAN))
+
+
+def create_model(version, digest=None, parent_digest=None):
+    digest, parent_digest = digest or bytes([version]), parent_digest or bytes([version - 1])
+    return RoundModel(1, version, digest, parent_digest, b"weights")

@@ -1,0 +1,161 @@
+"""A promotion must keep the alerts at the exported thresholds, which the AUC hardly reflects."""
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedauc.algorithms.model import ModelSettings
+from fedauc.data.features.spec import FeatureSpec, NumericFeature
+from fedauc.protocol.job import JobSpec
+from fedauc.protocol.operator_messages import Baseline, Promotion, SubmitJob
+from fedauc.rounds.policy import promotion as promotion_module
+from fedauc.rounds.state.records import ChunkStored, compute_digest
+from fedauc.training.holdout.chunks import encode_holdout_chunks
+from fedauc.training.holdout.optional_columns import list_needed_columns
+from fedauc.training.holdout.parts import select_probe_rows
+from fedauc.trees.columns import NumericColumn
+from fedauc.trees.ensemble import Ensemble, encode_ensemble
+from fedauc.trees.nodes import Nodes, pack_masks
+from testing.job_records import create_start_record
+from tests.rounds.harness import FEATURE_SPEC, System, generate_rows
+from tests.rounds.promotions import ROW_COUNTS, finish_with_promotion, promote_version
+
+LABELS = np.arange(31_000) < 1000
+FEATURES = np.concatenate([generate_rows(7, 1000, 1), generate_rows(8, 30_000, 0)])
+
+
+def start_job(system, baseline_scores=FEATURES[:, 0], features=FEATURES, optional_columns=()):
+    coordinator, state = system.coordinator, system.coordinator.get_model().state
+    chunks = [*encode_holdout_chunks(features, LABELS), np.float32(baseline_scores).tobytes()]
+    for chunk in chunks:
+        coordinator.propose_record(ChunkStored(chunk))
+    system.run_until_idle()
+    *digests, score_digest = map(compute_digest, chunks)
+    request = SubmitJob(
+        "request",
+        JobSpec(model=ModelSettings(hidden_sizes=(4,)), rounds=8),
+        msgspec.structs.replace(FEATURE_SPEC, optional_columns=optional_columns),
+        select_probe_rows(features.__getitem__, len(features)),
+        digests,
+        baseline=Baseline(state.promoted_version, [score_digest])
+        if state.promoted_version
+        else None,
+    )
+    record = create_start_record(request, coordinator, system.engine, system.now)
+    coordinator.propose_record(record)
+
+
+def run_alert_job(system, **options):
+    start_job(system, **options)
+    system.run_until_idle()
+    return finish_with_promotion(system)
+
+
+@pytest.fixture
+def system():
+    system = System(ROW_COUNTS)
+    assert run_alert_job(system).is_promoted
+    return system
+
+
+def test_higher_auc_does_not_replace_a_far_higher_recall(system):
+    baseline_scores = FEATURES[:, 0] + 10 * (np.arange(len(LABELS)) < 200)
+    promotion = run_alert_job(system, baseline_scores=baseline_scores)
+    assert promotion.auc_difference.value > 0
+    assert not promotion.is_promoted
+    assert "the recall at 0.1% false positives falls from 0.2" in promotion.reason
+
+
+def test_model_whose_alerts_need_an_optional_column_needs_one_manual_promotion(system):
+    promotion = run_alert_job(system, optional_columns=("b",))
+    assert not promotion.is_promoted
+    assert "without the optional 'b'" in promotion.reason
+    promote_version(system, system.coordinator.get_model().state.version, "accept")
+    assert run_alert_job(system, optional_columns=("b",)).is_promoted
+
+
+def test_optional_column_that_hardly_changes_the_alerts_meets_no_objection(system):
+    promotion = run_alert_job(
+        system, features=FEATURES * np.float32([1, 0.05]), optional_columns=("b",)
+    )
+    assert not promotion.column_faults and "optional" not in promotion.reason
+
+
+def test_first_model_whose_alerts_need_an_optional_column_is_not_promoted():
+    promotion = run_alert_job(System(ROW_COUNTS), optional_columns=("b",))
+    assert not promotion.is_promoted and "without the optional 'b'" in promotion.reason
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_acceptance_of_an_optional_column_outlasts_a_job_that_does_not_need_it(system, is_accepted):
+    if is_accepted:
+        run_alert_job(system, optional_columns=("b",))
+        promote_version(system, system.coordinator.get_model().state.version, "accept")
+    features = FEATURES * np.float32([1, 0.05])
+    assert not run_alert_job(system, features=features, optional_columns=("b",)).column_faults
+    promote_version(system, system.coordinator.get_model().state.version, "lower AUC")
+    assert run_alert_job(system, optional_columns=("b",)).is_promoted == is_accepted
+
+
+def test_optional_column_of_a_model_that_0_3_promoted_needs_one_promotion(system, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(promotion_module, "list_needed_columns", lambda *_: [])
+        assert run_alert_job(system, optional_columns=("b",)).is_promoted
+    jobs = system.coordinator.get_model().state.jobs
+    jobs[-1] = msgspec.structs.replace(jobs[-1], promotion=Promotion(True, "as 0.3.0 recorded it"))
+    assert not run_alert_job(system, optional_columns=("b",)).is_promoted
+    promote_version(system, system.coordinator.get_model().state.version, "accept")
+    assert run_alert_job(system, optional_columns=("b",)).is_promoted
+
+
+def test_optional_column_that_no_model_since_0_3_needed_is_checked():
+    system, features = System(ROW_COUNTS), FEATURES * np.float32([1, 0.05])
+    run_alert_job(system, features=features, optional_columns=("b",))
+    jobs = system.coordinator.get_model().state.jobs
+    jobs[-1] = msgspec.structs.replace(jobs[-1], promotion=Promotion(True, "as 0.3.0 recorded it"))
+    run_alert_job(system, features=features, optional_columns=("b",))
+    promote_version(system, system.coordinator.get_model().state.version, "lower AUC")
+    assert not run_alert_job(system, optional_columns=("b",)).is_promoted
+
+
+def test_optional_columns_whose_effects_cancel_are_needed():
+    knots, generator = (-5.0, 5.0), np.random.default_rng(0)
+    features = tuple(NumericFeature(name, knots, knots) for name in "abc")
+    spec = FeatureSpec(features, optional_columns=("b", "c"))
+    rows = generator.standard_normal((len(LABELS), 2), np.float32)[:, [0, 1, 1]]
+    weights, chunks = np.float32([1, 2, -2, 0]).tobytes(), [*encode_holdout_chunks(rows, LABELS)]
+    assert list_needed_columns(ModelSettings(hidden_sizes=()), spec, weights, chunks)
+
+
+def test_optional_column_is_measured_on_the_score_with_rules():
+    knots, settings = (-5.0, 5.0), ModelSettings(hidden_sizes=())
+    features = tuple(NumericFeature(name, knots, knots) for name in "ab")
+    spec = FeatureSpec(features, optional_columns=("b",))
+    rows = np.random.default_rng(0).standard_normal((len(LABELS), 2), np.float32)
+    arguments = np.float32([0, 1, 0]).tobytes(), [*encode_holdout_chunks(rows, LABELS)]
+    # The network reads only b, but the ensemble gives it no weight beside one rule on a.
+    column = NumericColumn(0, -1, np.float32([np.sort(rows[~LABELS, 0])[-51]]).tobytes())
+    nodes = Nodes.from_depths(np.array([1]), np.array([0]), pack_masks(np.arange(256) == 1))
+    ensemble = encode_ensemble(Ensemble(0.0, (column,), nodes, np.float32([5])))
+    assert list_needed_columns(settings, spec, *arguments) == ["b"]
+    assert list_needed_columns(settings, spec, *arguments, ensemble) == []
+
+
+def test_needed_optional_column_does_not_accept_the_others():
+    system, columns = System(ROW_COUNTS), ("a", "b")
+    first = run_alert_job(
+        system, features=FEATURES * np.float32([1, 0.05]), optional_columns=columns
+    )
+    assert [key[1] for key in first.column_faults] == ["a"]
+    promote_version(system, system.coordinator.get_model().state.version, "accept")
+    second = run_alert_job(system, optional_columns=columns)
+    assert not second.is_promoted and "without the optional 'b'," in second.reason
+
+
+def test_optional_column_that_the_model_of_0_3_did_not_need_is_checked():
+    system, features = System(ROW_COUNTS), FEATURES * np.float32([1, 0.05])
+    run_alert_job(system, features=features, optional_columns=("b",))
+    jobs = system.coordinator.get_model().state.jobs
+    jobs[-1] = replace(jobs[-1], promotion=Promotion(True, "as 0.3.0 recorded it"))
+    assert not run_alert_job(system, optional_columns=("b",)).is_promoted

@@ -1,0 +1,66 @@
+"""Equal rows keep their weight in a clipped sum, unless a whole class is repeated."""
+
+import numpy as np
+import pytest
+
+from tests.training import table_jobs
+from tests.training.frequent_row_fit import FREQUENT_ROW, estimate_frequent_row
+from tests.training.table_jobs import (
+    MAX_AUC_LOSS,
+    draw_price_rows,
+    draw_rows,
+    measure_clipping_loss,
+)
+
+
+def test_clipping_costs_little_auc_with_columns_of_small_counts(tmp_path):
+    def draw_count_rows(*arguments):
+        return (0.6 * np.exp(draw_rows(*arguments))).clip(max=8).astype(int)
+
+    assert measure_clipping_loss(tmp_path, draw_count_rows) < MAX_AUC_LOSS
+
+
+def test_clipping_costs_little_auc_with_frequent_rows_at_adjacent_prices(tmp_path):
+    def draw_adjacent_rows(generator, row_count, is_fraud, member_index):
+        prices, fees = (generator.integers(count, size=row_count) for count in (40, 200))
+        rows = np.c_[0.99 + prices, 0.5 + fees]
+        rows[generator.random(row_count) < (0.4 if is_fraud else 0.1)] = 20.99 + is_fraud, 100.5
+        return rows
+
+    assert measure_clipping_loss(tmp_path, draw_adjacent_rows) < MAX_AUC_LOSS
+
+
+def test_clipping_costs_little_auc_with_frequent_rows_in_one_grid_cell(tmp_path):
+    def draw_adjacent_rows(generator, row_count, is_fraud, member_index):
+        rows = draw_rows(generator, row_count, is_fraud)
+        rows[generator.random(row_count) < 0.2] = 0.15 if is_fraud else -0.15
+        return rows
+
+    assert measure_clipping_loss(tmp_path, draw_adjacent_rows) < MAX_AUC_LOSS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clipping costs 0.006 AUC")
+def test_clipping_costs_little_auc_with_fixed_prices(tmp_path):
+    assert measure_clipping_loss(tmp_path, draw_price_rows) < MAX_AUC_LOSS
+
+
+def test_clipping_costs_little_auc_with_250_fixed_prices(tmp_path, monkeypatch):
+    monkeypatch.setattr(table_jobs, "PRICE_COUNT", 250)
+    assert measure_clipping_loss(tmp_path, table_jobs.draw_price_rows) < MAX_AUC_LOSS
+
+
+def test_clipping_costs_little_auc_with_small_counts_at_single_class_members(tmp_path):
+    def draw_count_rows(generator, row_count, is_fraud, member_index):
+        if member_index is not None:
+            fraud_count, legitimate_count = (3000, 0) if member_index < 3 else (0, 600)
+            row_count = fraud_count if is_fraud else legitimate_count
+        return np.floor(0.6 * np.exp(draw_rows(generator, row_count, is_fraud))).clip(0, 8)
+
+    assert measure_clipping_loss(tmp_path, draw_count_rows) < MAX_AUC_LOSS
+
+
+# What one job's fraud sums reveal of a frequent row. Its control is a known issue.
+
+
+def test_sums_do_not_reveal_the_values_of_a_row_with_32_copies():
+    assert estimate_frequent_row(copy_count=32) != pytest.approx(FREQUENT_ROW)
