@@ -11,7 +11,7 @@ Members accepted a revoked replica's masking key.
 members, operators and newly enrolled replicas knew no revocation.
 
 **Fix.** `Credentials` holds one list, which only grows, and the transport checks it on both sides of every connection.
-[deployment.md](../../../docs/operators/deployment.md#revocation) says how each party learns it. `revoke` informs each replica before it
+[deployment.md](../../../docs/operators/certificates.md#revoke-a-name) says how each party learns it. `revoke` informs each replica before it
 asks the leader, so the end-to-end test no longer waits for the followers. A replica that knows of its own revocation
 closes its members' connections. Lists signed by the authority were rejected, because `Cluster.revoke` has no such key.
 

@@ -37,7 +37,7 @@ class JobFileError(FedaucError):
 
 
 class JobSpec(TrainingSettings, frozen=True, kw_only=True):
-    """The keys of a job file. docs/operators/jobs.md describes them."""
+    """The keys of a job file. docs/reference/job-keys.md describes them."""
 
     name: Name = "retrain"
     model_name: ModelName = DEFAULT_MODEL
