@@ -37,3 +37,21 @@ def test_added_latency_costs_only_its_round_trips(member_count, routes, added_se
         end.delay_seconds += added_seconds
         end.peer.delay_seconds += added_seconds
     assert measure_round_seconds(traffic) < 1.5 * expected_seconds
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("added_seconds", "jitter_seconds", "is_two_way"),
+    [(0.3, 0, False), (1.0, 0, False), (0.3, 0.04, False), (0.3, 0.04, True)],
+)
+def test_queue_of_a_busy_proxy_does_not_collapse_the_link_estimate(
+    added_seconds, jitter_seconds, is_two_way, seed
+):
+    settings = TrafficSettings(120, 300, 2, update_bytes=60_000, round_trip_seconds=(0.002,))
+    traffic = RoundTraffic(settings, seed)
+    for connection in traffic.connections:
+        for end in [connection.peer, connection][: 1 + is_two_way]:
+            end.delay_seconds += added_seconds
+            end.jitter_seconds = jitter_seconds
+    assert traffic.run_round()[-1] < traffic.compute_min_seconds() + 10
+    assert traffic.run_round()[-1] < traffic.compute_min_seconds() + 4

@@ -10,7 +10,8 @@ has seen a loss. So the rate is controlled across connections, by their queueing
   its capacity. The rate stays below that until the queue has drained.
 - Any other high delay may be that of a few slow paths, which TCP handles. It only limits the rate
   to what the link has recently delivered.
-- Jitter, and a queue that draining does not shorten, raise the delay that counts as high.
+- Jitter, a queue on an idle link, and one that draining does not shorten raise the delay that
+  counts as high.
 - Stalled connections deliver nothing and so report no delay. Therefore the rate also falls whenever
   too many admitted bytes are undelivered.
 
@@ -48,6 +49,7 @@ MIN_CONGESTED_CONNECTIONS = 5  # More than a replica has peers.
 MIN_MEASURED_SECONDS, MIN_MEASURED_BYTES = 0.04, 16_000  # For a delivery rate.
 MAX_DRAIN_SECONDS = 2.0  # A delay that outlasts this much draining is caused by other traffic.
 MAX_JITTER_SECONDS = 0.15  # A longer delay includes a retransmission.
+MAX_IDLE_DELAY_SECONDS = 1.0  # Bounds what one forged or retransmitted sample adds to the window.
 JITTER_SAMPLE_COUNT = 32
 MEMORY_SECONDS = 15.0  # Of the peak rate. After this idle time, all is reset.
 IDLE_SECONDS = SAMPLE_SECONDS
@@ -115,7 +117,8 @@ class LinkRate:
         state, proven_rate = self._state, self.get_proven_rate()
         rate: float = (state.capacity or INITIAL_BYTES_PER_SECOND) * (1 - state.drain_share)
         undelivered_bytes = min(state.reserved_bytes, state.admitted_bytes) - state.delivered_bytes
-        window_seconds = WINDOW_ROUND_TRIPS * state.round_trip_seconds + WINDOW_SECONDS
+        round_trip_seconds = state.round_trip_seconds + state.tolerated_delay
+        window_seconds = WINDOW_ROUND_TRIPS * round_trip_seconds + WINDOW_SECONDS
         is_window_full = undelivered_bytes > self._burst_bytes + window_seconds * proven_rate
         if is_window_full or state.admission_time < state.calibration_end_time:
             rate = FULL_WINDOW_SHARE * proven_rate
@@ -192,6 +195,9 @@ class LinkRate:
         state, slot = self._state, connection_id % _SLOT_COUNT
         self._settle_admissions(now)
         state.sample_times[slot], state.sample_delays[slot] = now, delay_seconds
+        # A queue of the link's own bytes would have delivered some while this sample waited.
+        if self._get_high_delay() < delay_seconds < now - state.delivery_time:
+            state.tolerated_delay = state.last_delay = min(delay_seconds, MAX_IDLE_DELAY_SECONDS)
         state.delivery_time = now
         state.delivered_bytes += byte_count
         state.round_trip_seconds += (round_trip_seconds - state.round_trip_seconds) / 8
@@ -199,7 +205,7 @@ class LinkRate:
         state.high_sample_count = 0 if is_low else state.high_sample_count + 1
         if 2 * state.high_sample_count > JITTER_SAMPLE_COUNT:  # Jitter leaves some delays low.
             state.jitter *= 0.8
-        elif delay_seconds < MAX_JITTER_SECONDS:
+        elif delay_seconds < MAX_JITTER_SECONDS + state.tolerated_delay:
             difference = min(abs(delay_seconds - state.last_delay), self._get_high_delay())
             state.jitter += (difference - state.jitter) / JITTER_SAMPLE_COUNT
             state.last_delay = delay_seconds
