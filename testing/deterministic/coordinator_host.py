@@ -6,7 +6,7 @@ from concurrent.futures import Future
 from typing import Any
 
 from fedauc.protocol.member_messages import MemberMessage
-from fedauc.rounds.messages.environment import Environment
+from fedauc.rounds.messages.environment import Environment, LinkObserver
 from fedauc.rounds.messages.role_messages import RoleMessage
 from fedauc.rounds.messages.worker_messages import CoordinatorMessage, Propose, WorkerMessage
 from fedauc.rounds.replica.coordinator import Coordinator
@@ -77,6 +77,7 @@ class CoordinatorHost:
         worker_count: int,
         checkpoints: list[bytes],
         send_to_peer: Callable[[int, RoleMessage], None],
+        link_observer: LinkObserver | None = None,
     ) -> None:
         """`checkpoints` are this replica's earlier ones. It starts from any of them, or none."""
         self.process, self.generation = process, process.log.generation
@@ -106,6 +107,7 @@ class CoordinatorHost:
             sign_key=lambda key: bytes([process.replica_id]),
             get_monotonic_time=process.get_time,
             get_wall_time=lambda: scheduler.now,
+            link_observer=link_observer or LinkObserver(),
         )
         self.coordinator = Coordinator(environment, process.log, checkpoint, self._save_checkpoint)
         self.workers = [self._create_worker(index) for index in range(worker_count)]

@@ -24,6 +24,7 @@ from fedauc.protocol.member_messages import (
     WorkerHost,
 )
 from fedauc.replication.consensus.messages import AppendRequest, Heartbeat, Message, Vote
+from fedauc.rounds.messages.environment import LinkObserver
 from fedauc.rounds.messages.role_messages import RoleMessage
 from fedauc.rounds.state.records import (
     ChunkStored,
@@ -119,7 +120,12 @@ class _LimitedCluster(Cluster):
 
     def _create_host(self, consortium: Consortium, process: ReplicaProcess) -> CoordinatorHost:
         send = partial(self._send_role_message, process.replica_id)
-        host = CoordinatorHost(process, consortium.create_engine(), WORKER_COUNT, [], send)
+        link = self.workers[process.replica_id][0].link
+        assert link
+        observer = LinkObserver(link.is_slow)
+        host = CoordinatorHost(
+            process, consortium.create_engine(), WORKER_COUNT, [], send, observer
+        )
         self.hosts[process.replica_id] = host
         return host
 

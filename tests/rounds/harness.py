@@ -19,7 +19,7 @@ from fedauc.protocol.member_messages import HelperKey, HelperUpload, Reply, Upda
 from fedauc.protocol.operator_messages import SubmitJob
 from fedauc.replication.contract.interface import LogStatus
 from fedauc.rounds.leader.submission import create_queue_record
-from fedauc.rounds.messages.environment import Environment
+from fedauc.rounds.messages.environment import Environment, LinkObserver
 from fedauc.rounds.messages.worker_messages import SetRoster
 from fedauc.rounds.replica.coordinator import Coordinator
 from fedauc.rounds.roles.replica_roles import ReplicaRoles
@@ -209,6 +209,7 @@ class System:
             "allow_single_replica": allow_single_replica,
             "draw_secret": self.draw_secret,
         }
+        self.handshake_time = -1e9  # See `LinkObserver`.
         self.now, self.log, self.queue, self.engine = 0.0, MemoryLog(), deque(), TrainingEngine()
         self.members = [
             ManualMember(self, index, counts) for index, counts in enumerate(row_counts)
@@ -258,6 +259,7 @@ class System:
             sign_key=lambda key: bytes([replica_id]),
             get_monotonic_time=lambda: self.now,
             get_wall_time=lambda: self.now + self.clock_offset_seconds,
+            link_observer=LinkObserver(get_handshake_time=lambda: self.handshake_time),
         )
 
     def create_ingest(self, index):

@@ -3,6 +3,7 @@
 import numpy as np
 
 from fedauc.protocol.job import JobSpec
+from fedauc.rounds.messages.environment import LinkObserver
 from fedauc.rounds.policy.quorum import Quorum
 from fedauc.rounds.policy.timing import RoundTimer
 
@@ -21,10 +22,10 @@ IS_FIRST = np.arange(MEMBER_COUNT) == 0
 IS_ANY = np.ones(MEMBER_COUNT, bool)
 
 
-def create_timer(ready_indexes=range(MEMBER_COUNT), now=0, is_waiting_round=False):
+def create_timer(ready_indexes=range(MEMBER_COUNT), now=0, is_waiting_round=False, is_slow=False):
     quorum = Quorum(JobSpec(), [(50, 200)] * MEMBER_COUNT, {}, {})
     quorum.set_members(list(range(MEMBER_COUNT)))
-    timer = RoundTimer(JobSpec(), quorum, job_start_time=0, now=now)
+    timer = RoundTimer(JobSpec(), quorum, LinkObserver(lambda: is_slow), job_start_time=0, now=now)
     timer.open_round(is_waiting_round, now)
     for index in ready_indexes:
         timer.record_model_requests([index], now)

@@ -2,7 +2,6 @@
 
 import os
 import socket
-import time
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -12,7 +11,6 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedauc.timeouts import TIMEOUTS
-from fedauc.transport import endpoints
 from fedauc.transport.credit import UNMETERED_BYTES, CreditFlow, CreditReport
 from fedauc.transport.link import MIN_SLICE_BYTES, create_link_memory
 from fedauc.transport.listener import bind_socket
@@ -217,28 +215,6 @@ def test_link_with_spare_capacity_needs_few_separate_reports(monkeypatch):
     monkeypatch.setattr(CreditFlow, "send_report", lambda flow: reports.append(send_report(flow)))
     traffic.run_round()
     assert len(reports) < 100
-
-
-@run_in_loop
-async def test_many_unfinished_handshakes_count_as_overload(network):
-    link = await serve_with_link(network)
-    await network.connect()
-    assert not link.is_overloaded()
-    for _ in range(endpoints.STORM_HANDSHAKE_COUNT):
-        (await network.open_socket()).writer.write(b"\x16")  # Starts a TLS handshake record.
-    await wait_until_async(link.is_overloaded)
-
-
-@run_in_loop
-async def test_idle_sockets_without_a_certificate_do_not_lengthen_the_election_timeout(network):
-    link, start_time = await serve_with_link(network), time.monotonic()
-    clients = [await network.open_socket() for _ in range(16)]
-    await wait_until_async(lambda: len(network.server._listener) == len(clients))
-    await network.connect()
-    for client in clients:
-        client.writer.close()
-    await wait_until_async(lambda: len(network.server._listener) == 0)
-    assert not link.inbound.rate.is_overloaded(start_time)
 
 
 @run_in_loop

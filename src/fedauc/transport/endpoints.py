@@ -24,6 +24,7 @@ import ssl
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from contextlib import ExitStack
 from functools import partial
 
 from fedauc.errors import FedaucError
@@ -37,7 +38,7 @@ from fedauc.transport.connection import Connection, Limits
 from fedauc.transport.dialer import TLS_SHUTDOWN_TIMEOUT_SECONDS, format_address, open_tls_stream
 from fedauc.transport.handshake_watchdog import HandshakeWatchdog
 from fedauc.transport.link import Link
-from fedauc.transport.listener import Listener, bind_socket, wait_for_first_byte
+from fedauc.transport.listener import Listener, bind_socket, wait_for_client_hello
 
 __all__ = [
     "Accept",
@@ -54,7 +55,6 @@ __all__ = [
 ]
 
 MAX_PENDING_HANDSHAKES = 1024
-STORM_HANDSHAKE_COUNT = 8  # Handshakes need no credit, so this many can overflow a slow link.
 # Each connection can hold an unfinished message. A member needs one, and one for `member --check`.
 MAX_CONNECTIONS_PER_IDENTITY = {
     "member": 2,
@@ -111,7 +111,6 @@ class Server:
         self._accept = accept
         self._connections: defaultdict[tuple[str, str], list[Connection]] = defaultdict(list)
         self._member_tokens: dict[str, tuple[float, float]] = {}  # Token count, time of counting.
-        self._started_handshakes: set[Connection] = set()
         self._loop = asyncio.get_running_loop()
         self._listener = Listener(
             listening_socket, self._complete_handshake, MAX_PENDING_HANDSHAKES
@@ -129,10 +128,7 @@ class Server:
         connection.create_headers = partial(self._create_headers, connection)
         try:
             async with asyncio.timeout(TIMEOUTS.handshake_seconds):
-                await wait_for_first_byte(client_socket)  # An idle socket does not load the link.
-                self._started_handshakes.add(connection)
-                if self._link and len(self._started_handshakes) >= STORM_HANDSHAKE_COUNT:
-                    self._link.inbound.rate.record_overload(time.monotonic())
+                await self._wait_for_link(client_socket)
                 await self._loop.connect_accepted_socket(
                     lambda: connection,
                     client_socket,
@@ -140,6 +136,8 @@ class Server:
                     ssl_shutdown_timeout=TLS_SHUTDOWN_TIMEOUT_SECONDS,
                 )
                 await connection.established
+                if self._link and connection.is_open:
+                    self._link.handshakes.record_progress()
         except ssl.SSLCertVerificationError as error:
             logger.info("refused the certificate of %s: %s", address, error.verify_message)
         except OSError as error:
@@ -148,9 +146,20 @@ class Server:
             level = logging.DEBUG if is_remote else logging.WARNING
             logger.log(level, "TLS handshake with %s failed: %r", address, error)
         finally:
-            self._started_handshakes.discard(connection)
             if connection.established.cancelled() or not connection.established.done():
                 connection.abort("the handshake did not complete")
+
+    async def _wait_for_link(self, client_socket: socket.socket) -> None:
+        """Close `client_socket` on a cancellation or an `OSError`."""
+        with ExitStack() as cleanup:
+            cleanup.enter_context(client_socket)
+            # The server answers nothing else with a certificate, so nothing else loads the link.
+            if await wait_for_client_hello(client_socket) and self._link:
+                may_start = asyncio.Event()
+                self._link.handshakes.add_handshake(may_start.set)
+                cleanup.callback(self._link.handshakes.remove_handshake, may_start.set)
+                await may_start.wait()
+            cleanup.pop_all()
 
     def _create_headers(self, connection: Connection) -> Sequence[tuple[str, str]]:
         pin = self._credentials.pin

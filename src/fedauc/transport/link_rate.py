@@ -77,6 +77,7 @@ class RateState(ctypes.Structure):
         ("activity_time", ctypes.c_double),  # Of the last count of active members.
         ("honest_end_time", ctypes.c_double),
         ("honest_rate", ctypes.c_double),  # The capacity that deliveries had confirmed by then.
+        ("measured_rate", ctypes.c_double),  # See `get_measured_rate`. A reset keeps it.
         ("reserved_bytes", ctypes.c_double),  # A total, as are the next two byte counts.
         ("admitted_bytes", ctypes.c_double),  # At `admission_time`. It grows at the current rate.
         ("admission_time", ctypes.c_double),
@@ -131,6 +132,10 @@ class LinkRate:
         startup_rate = 0 if state.has_congested else capacity / STARTUP_GAIN
         return min(capacity, max(float(state.peak_rate), INITIAL_BYTES_PER_SECOND, startup_rate))
 
+    def get_measured_rate(self) -> float:
+        """Return the peak rate when many members last filled the link, or 0 if they never have."""
+        return float(self._state.measured_rate)
+
     def is_overloaded(self, now: float) -> bool:
         """Return whether packet loss is likely: transfers wait long, or the capacity is unknown."""
         return bool(now < self._state.overload_end_time)
@@ -141,9 +146,6 @@ class LinkRate:
     def is_slow(self, now: float) -> bool:
         """Return whether transfers have recently waited for several seconds without a break."""
         return bool(now < self._state.slow_end_time)
-
-    def record_overload(self, now: float) -> None:
-        self._state.overload_end_time = max(self._state.overload_end_time, now + OVERLOAD_SECONDS)
 
     def reserve_bytes(self, byte_count: int, now: float) -> float:
         """Return the offset of a new reservation, for `compute_wait`."""
@@ -239,7 +241,9 @@ class LinkRate:
         """Call this before the rate changes."""
         state = self._state
         if not state.capacity or now > max(state.free_time, state.delivery_time) + MEMORY_SECONDS:
+            measured_rate = state.measured_rate
             ctypes.memset(ctypes.byref(state), 0, ctypes.sizeof(state))
+            state.measured_rate = measured_rate
             state.admission_time = state.interval_start_time = state.free_time = now
             state.admitted_bytes, state.capacity = self._burst_bytes, INITIAL_BYTES_PER_SECOND
         rate, seconds = self.get_rate(), max(now - state.admission_time, 0)
@@ -260,7 +264,7 @@ class LinkRate:
         if now > state.backlog_time + OVERLOAD_SECONDS:
             state.overload_end_time = now + OVERLOAD_HOLD_SECONDS
         elif not state.has_congested and start_time > state.backlog_time + MIN_MEASURED_SECONDS:
-            self.record_overload(now)
+            state.overload_end_time = max(state.overload_end_time, now + OVERLOAD_SECONDS)
 
     def _end_interval(self, now: float) -> None:
         state = self._state
@@ -309,6 +313,8 @@ class LinkRate:
             if not state.honest_rate:
                 state.has_congested = state.has_delayed = False
             state.honest_rate = min(state.capacity, state.peak_rate)
+            if state.has_congested or 0 < state.measured_rate < state.peak_rate:
+                state.measured_rate = state.peak_rate
         else:
             min_rate = state.honest_rate or INITIAL_BYTES_PER_SECOND
             state.capacity = max(state.capacity, min_rate)

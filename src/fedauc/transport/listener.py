@@ -10,13 +10,14 @@ import logging
 import socket
 import time
 from collections.abc import Callable, Coroutine
-from contextlib import ExitStack
+from contextlib import suppress
 
 from fedauc.errors import FedaucError
 from fedauc.timeouts import TIMEOUTS
 
 MAX_ACCEPTS_PER_ITERATION = 16  # So that a storm does not stall the open connections.
 PAUSE_SECONDS = 0.05
+HANDSHAKE_RECORD_TYPE, RECORD_HEADER_BYTES = 0x16, 5  # The header ends with a 16-bit length.
 
 logger = logging.getLogger(__name__)
 
@@ -39,19 +40,32 @@ def bind_socket(host: str, port: int, reuse_port: bool = False) -> socket.socket
         raise ListenError(f"cannot listen on {host}:{port}: {error.strerror}") from error
 
 
-async def wait_for_first_byte(client_socket: socket.socket) -> None:
-    """Leave that byte unread. Close `client_socket` on a cancellation or an `OSError`."""
+async def wait_for_client_hello(client_socket: socket.socket) -> bool:
+    """Wait for the first TLS record, and leave it unread. Return whether it is a handshake's."""
+    header = await _peek_bytes(client_socket, 1)
+    if header[0] != HANDSHAKE_RECORD_TYPE:
+        return False
+    header = await _peek_bytes(client_socket, RECORD_HEADER_BYTES)
+    await _peek_bytes(client_socket, RECORD_HEADER_BYTES + int.from_bytes(header[-2:]))
+    return True
+
+
+async def _peek_bytes(client_socket: socket.socket, byte_count: int) -> bytes:
+    flags = socket.MSG_PEEK | socket.MSG_DONTWAIT
+    with suppress(BlockingIOError):
+        if len(data := client_socket.recv(byte_count, flags)) == byte_count:
+            return data
     loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
-    with ExitStack() as cleanup:
-        cleanup.enter_context(client_socket)
-        loop.add_reader(client_socket.fileno(), is_readable.set)
-        try:
-            await is_readable.wait()
-        finally:
-            loop.remove_reader(client_socket.fileno())
-        if not client_socket.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT):
-            raise ConnectionResetError("the peer closed the connection before its first byte")
-        cleanup.pop_all()
+    client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+    loop.add_reader(client_socket.fileno(), is_readable.set)
+    try:
+        await is_readable.wait()
+    finally:
+        loop.remove_reader(client_socket.fileno())
+    client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+    if len(data := client_socket.recv(byte_count, flags)) < byte_count:
+        raise ConnectionResetError(f"the peer sent {len(data)} of {byte_count} bytes, and closed")
+    return data
 
 
 class Listener:

@@ -288,3 +288,43 @@ def test_silent_member_does_not_double_an_outage_in_a_leaders_later_epoch():
 def test_outage_in_the_first_round_of_an_epoch_does_not_double():
     timer = create_timer(OTHERS, now=100)
     assert reach_quorum(timer, 120, ~IS_FIRST) <= 120 + JobSpec().slow_member_timeout_seconds
+
+
+def test_silent_member_does_not_double_an_outage_in_the_first_round_of_an_epoch():
+    assert reach_quorum(create_timer(now=100), 120) <= 120 + JobSpec().slow_member_timeout_seconds
+
+
+def test_first_round_waits_for_an_upload_on_a_slow_link():
+    assert reach_quorum(create_timer(now=100, is_slow=True), 120) == 140
+
+
+def record_handshakes(system: System, intervals_seconds: list[float]) -> None:
+    for seconds in intervals_seconds:
+        system.run_until_idle(seconds)
+        system.handshake_time = system.now
+
+
+def test_waiting_round_waits_for_a_reconnection_of_four_round_trips_of_two_seconds():
+    system = open_second_round()
+    record_handshakes(system, [3, 2])  # The ClientHello arrives, and then the upgrade request.
+    system.run_until_idle(3)
+    assert system.count_rounds() == 1
+    system.members[0].connect()
+    system.send_updates([0])
+    assert system.list_participants()[-1] == list(range(6))
+
+
+def test_anonymous_handshakes_delay_a_round_by_at_most_two_slow_member_timeouts():
+    system = open_second_round()
+    record_handshakes(system, [1.01] * 12)
+    assert system.count_rounds() == 2
+
+
+def test_handshakes_do_not_restart_the_wait_for_a_member_that_failed_long_ago():
+    system = System()
+    system.start_job(rounds=2)
+    system.members[0].disconnect()
+    record_handshakes(system, [40])
+    system.send_updates(range(1, 6))
+    system.run_until_idle(0.5)
+    assert system.count_rounds() == 1

@@ -11,7 +11,7 @@ def open_next_round(timer, now, is_waiting_round=False, is_connected=IS_ANY):
 
 
 def test_round_stays_open_while_answers_arrive_but_at_most_doubles():
-    timer = create_timer()
+    timer = create_timer(is_slow=True)
     for index in OTHERS[:3]:
         timer.record_answers([index], 10 * index)
     assert timer.compute_close_time(IS_FIRST, IS_ANY, 30) == 30 + 20
@@ -111,11 +111,12 @@ def test_deferred_member_that_reconnects_gets_a_whole_waiting_round():
 @pytest.mark.parametrize(("is_waiting_round", "expected_time"), [(False, 1.25 * 40), (True, 80)])
 def test_only_a_prompt_round_leaves_out_a_tail(monkeypatch, is_waiting_round, expected_time):
     monkeypatch.setattr("fedauc.rounds.policy.timing.TAIL_SHARE", 0.2)
-    assert reach_quorum(create_timer(is_waiting_round=is_waiting_round), 40) == expected_time
+    timer = create_timer(is_waiting_round=is_waiting_round, is_slow=True)
+    assert reach_quorum(timer, 40) == expected_time
 
 
 def test_one_members_repeated_answers_do_not_shorten_the_round():
-    timer = create_timer()
+    timer = create_timer(is_slow=True)
     for _ in range(20):
         timer.record_answers([1], 0)
         timer.record_model_requests([1], 0)

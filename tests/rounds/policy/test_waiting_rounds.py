@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from fedauc.protocol.job import JobSpec
+from fedauc.rounds.messages.environment import LinkObserver
 from fedauc.rounds.policy.quorum import Quorum
 from fedauc.rounds.policy.timing import RoundTimer
 from fedauc.training.leader.trainer import RoundTrainer
@@ -85,7 +86,7 @@ def test_member_that_narrowly_misses_the_first_round_is_not_slow(delay_seconds, 
     spec, is_connected = JobSpec(), np.ones(3, bool)
     quorum = Quorum(spec, [(50, 200)] * 3, {}, {})
     quorum.set_members([0, 1, 2])
-    timer = RoundTimer(spec, quorum, job_start_time=0, now=0)
+    timer = RoundTimer(spec, quorum, LinkObserver(), job_start_time=0, now=0)
     timer.open_round(is_waiting_round=False, now=0)
     timer.record_rows_loaded(0, now=0)
     timer.record_answers([1, 2], now=1)

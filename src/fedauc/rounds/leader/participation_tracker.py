@@ -29,7 +29,9 @@ class ParticipationTracker:
         self.quorum = Quorum(job.spec, job.plan.row_ceilings, job.members, state.usual_row_counts)
         now = self._get_time()
         job_start_time = now - max(0, environment.get_wall_time() - job.submitted_at)
-        self._timer = RoundTimer(job.spec, self.quorum, job_start_time, now)
+        self._timer = RoundTimer(
+            job.spec, self.quorum, environment.link_observer, job_start_time, now
+        )
         self._is_connected = np.zeros(len(job.plan.row_ceilings), np.bool_)
         self._is_excluded = np.zeros_like(self._is_connected)
         self._has_reported = np.zeros_like(self._is_connected)

@@ -21,6 +21,14 @@ TaskQueue = Callable[[Callable[[], Any]], Future[Any]]
 
 
 @dataclass(frozen=True)
+class LinkObserver:
+    """What the leader's link to the members shows before their messages arrive."""
+
+    is_slow: Callable[[], bool] = lambda: False  # Transfers have recently waited for seconds.
+    get_handshake_time: Callable[[], float] = lambda: -math.inf  # Of the newest start or end.
+
+
+@dataclass(frozen=True)
 class Environment:
     replica_id: int
     replica_ids: Sequence[int]  # Of the generation.
@@ -38,6 +46,7 @@ class Environment:
     is_peer_responsive: Callable[[int], bool] = lambda peer_id: False
     has_workers: Callable[[], bool] = lambda: True  # Whether every worker runs and responds.
     get_certificate_serial: Callable[[], int] = lambda: 0  # Of the one that `sign_key` would use.
+    link_observer: LinkObserver = field(default_factory=LinkObserver)
     stored_allowlist: Allowlist = field(default_factory=Allowlist)  # From before the restart.
     legacy_serials: frozenset[int] = frozenset()  # See `Credentials.legacy_serials`.
     # The worker count of each worker host, by its worker index. `WorkerDirectory` maintains it.

@@ -9,7 +9,8 @@ An update counts only in the round of its base version, and the trainer selects 
 - A *waiting round* gives each member `slow_member_timeout_seconds` for its model. At the start of a
   job it also waits for members to connect and to read their files. A member has
   `connect_timeout_seconds` to return after its disconnection or an election, but never more
-  time than it could gain by reconnecting.
+  time than it could gain by reconnecting. A handshake is anonymous until it ends, so each one
+  restarts that timeout for all members that have just disconnected.
 - A new epoch opens a round again. A member that alone kept it open has two timeouts in all epochs.
 
 A member is *slow* if its last two answers took longer than a prompt round allows, or its only
@@ -28,7 +29,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.protocol.job import JobSpec
+from fedauc.rounds.messages.environment import LinkObserver
 from fedauc.rounds.policy.quorum import Quorum
+from fedauc.timeouts import TIMEOUTS
 
 Mask = NDArray[np.bool_]
 Seconds = NDArray[np.float64]
@@ -112,6 +115,7 @@ class RoundProgress:
     # The longest pause between answers that the speed of the members or of the link explains.
     expected_gap_seconds: float = 0.0
     is_missing_from_attempt: Mask | None = None  # Set if the round repeats a closed attempt.
+    handshake_time: float = -math.inf  # See `LinkObserver`.
     attempt_time: float = -math.inf  # When that attempt ended. New epochs do not change it.
     # Since when each member has been awaited, if an earlier epoch of the round had its quorum.
     earlier_wait_times: Seconds | float = math.inf
@@ -176,7 +180,10 @@ def compute_round_deadline(
         # These may first finish the attempt's model, and no `Refusal` reports when they do.
         min_deadline = progress.attempt_time + 2 * timeouts.slow_member_seconds
         deadlines[is_missing] = deadlines[is_missing].clip(min=min_deadline)
-    reconnect_deadlines = (times.disconnect_times + timeouts.connect_seconds).clip(max=max_deadline)
+    max_handshake_times = times.disconnect_times + TIMEOUTS.handshake_seconds
+    handshake_times = np.minimum(progress.handshake_time, max_handshake_times)
+    start_times = np.maximum(times.disconnect_times, handshake_times)
+    reconnect_deadlines = (start_times + timeouts.connect_seconds).clip(max=max_deadline)
     reconnect_deadlines[deadlines == -math.inf] = -math.inf  # Too slow even if connected.
     reconnect_deadlines = np.maximum(reconnect_deadlines, timeouts.connect_deadline)
     deadlines = np.where(is_connected, deadlines, reconnect_deadlines)
@@ -184,14 +191,16 @@ def compute_round_deadline(
 
 
 class RoundTimer:
-    def __init__(self, spec: JobSpec, quorum: Quorum, job_start_time: float, now: float) -> None:
+    def __init__(
+        self, spec: JobSpec, quorum: Quorum, link: LinkObserver, job_start_time: float, now: float
+    ) -> None:
         member_count = len(quorum.is_member)
         self.is_deferred = np.zeros(member_count, np.bool_)  # Does not receive the round's model.
         self._timeouts, self._quorum = create_timeouts(spec, job_start_time), quorum
-        self._times = MemberTimes(member_count)
+        self._link, self._times = link, MemberTimes(member_count)
         self._has_connected = np.zeros(member_count, np.bool_)
         self._progress = RoundProgress(now, False)
-        self.newest_quorum_seconds = math.inf  # Of the newest round that has had a quorum.
+        self.newest_quorum_seconds = 0.0  # Of the newest round that has had a quorum.
         self._delays: list[Seconds] = []  # Of each member's first answer in the open round.
         self._has_answered = np.zeros(member_count, np.bool_)
         self._prompt_seconds = self._timeouts.straggler_seconds  # What the last round allowed.
@@ -264,6 +273,7 @@ class RoundTimer:
         times, progress = self._times, self._progress
         if progress.quorum_seconds == math.inf:
             self._record_quorum(now)
+        progress.handshake_time = self._link.get_handshake_time()
         # A member that has never connected may still be moving to a new leader.
         is_straggler = is_awaited & (is_connected | ~self._has_connected)
         is_straggler &= times.model_times >= progress.open_time
@@ -281,8 +291,9 @@ class RoundTimer:
     def _record_quorum(self, now: float) -> None:
         self._progress.quorum_seconds = now - self._progress.open_time
         if (delays := np.concatenate([[], *self._delays])).size:
-            # An outage must not double itself. Unlike a slow link, it delays only one round.
+            # An outage must not double itself. It leaves the link idle, and delays only one round.
             max_seconds = max(self.newest_quorum_seconds, self._timeouts.slow_member_seconds)
+            max_seconds = math.inf if self._link.is_slow() else max_seconds
             self._progress.expected_gap_seconds = min(float(np.median(delays)), max_seconds)
         self.newest_quorum_seconds = self._progress.quorum_seconds
 

@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from fedauc.transport.link import CallLater
+from fedauc.transport.handshake_pacer import CallLater
 
 QUEUE_SECONDS = 0.05
 MIN_QUEUE_PACKETS = 12
