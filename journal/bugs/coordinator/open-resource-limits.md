@@ -1,6 +1,7 @@
 # Three resource limits that remain open
 
 **Found by** model developers, in benchmarks. Each has an expected failure in tests/known_issues, and no fix was built.
+Later changes [paced the handshakes](../../decisions/handshake-pacing.md) and [moved the history of jobs to files](../../decisions/outages.md#the-history-of-jobs).
 
 | Fault | Cause | Test |
 |---|---|---|

@@ -11,7 +11,10 @@ infinite in a new epoch. A member that has not connected in that epoch counts as
 **Fix.** If no straggler is connected, the round waits at most `slow_member_timeout_seconds` after its last answer. A member that connects later misses that round.
 The leader also keeps the newest quorum time across a job's epochs, which limits the wait for a connected, silent member.
 
-**What remains.** In a job's or a leader's first round, such a member can still double the outage (`tests/known_issues/test_first_round_outage.py`).
-That leader has measured no round, so the timer gets the same events as from an upload on a slow link, which a limit would discard.
+**Second fix.** In a job's or a leader's first round, such a member could still double the outage, because the timer got the same events
+as from an upload on a slow link. The timer now asks the link: a long quorum time counts only if transfers waited for seconds, or if the previous round's was as long.
 
-**Test.** `tests/rounds/leader/test_participation_tracker.py` and `tests/rounds/leader/test_participation_tracker.py`.
+**Cost.** If all members compute for over 6 s, a first round no longer waits for one that answers 6 s after the others. Later rounds do.
+Three tests of `test_timing.py` that describe a slow link now say so to the timer.
+
+**Test.** `tests/rounds/leader/test_participation_tracker.py`.

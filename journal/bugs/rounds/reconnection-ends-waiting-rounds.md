@@ -13,12 +13,12 @@ job's start. From then on, waiting rounds close without it while it moves to ano
 **Fix.** A waiting round also counts `connect_timeout_seconds` from an election and from the member's disconnection, but
 never beyond two `slow_member_timeout_seconds` from its start. A hostile member could already take that long by reconnecting.
 
-**Result.** The member was in 3, 3 and 4 waiting rounds after a renewal. Still open: a reconnection that takes longer than
-`connect_timeout_seconds` loses rounds (`tests/known_issues/test_slow_reconnection.py`).
+**Result.** The member was in 3, 3 and 4 waiting rounds after a renewal. A reconnection that took longer than
+`connect_timeout_seconds` still lost rounds.
 
-**Why it remains.** Until its handshake ends, the leader cannot tell that member from one that is down: the expected failure and
-`test_waiting_round_waits_for_the_connect_timeout` give it the same events, and ask for opposite decisions. Any finite timeout has such a
-member, and a longer one delays every job with an absent member. So the timeout is a setting.
+**Second fix.** Until its handshake ends, the leader cannot tell that member from one that is down, but it does see a handshake. Each start
+and end of one now restarts the timeout for the members that disconnected in the last 20 s, within the same two timeouts. The former expected failure
+gave the timer no handshake, and now does. An allowance of five times the member's answer time was rejected without a trial: a new leader knows no such time.
 
 **Cost.** An absent member delays the waiting rounds until 5 s after its disconnection, and after a round's first election.
 

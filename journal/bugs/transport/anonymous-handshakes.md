@@ -13,3 +13,5 @@ until they end, they look like members whose packets are lost, and need the long
 **Cost.** One more event loop iteration per accepted socket; not measured.
 
 **Tests.** `tests/transport/test_flow_control.py`. Its test of unfinished handshakes had used idle sockets, and now sends a first byte.
+
+**Later.** [Handshake pacing](../../decisions/handshake-pacing.md) counts the rate of answered handshakes, so stalled ones no longer count.
