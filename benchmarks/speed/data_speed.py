@@ -1,4 +1,4 @@
-"""Time `synth`, member loading and `predict`, and print the table of docs/benchmarks/results.md.
+"""Time `synth`, member loading and `predict`, and print a table of the times.
 
     python -m benchmarks.speed.data_speed SCRATCH_DIRECTORY [--rows 100000 10000000]
 

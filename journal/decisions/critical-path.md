@@ -79,7 +79,7 @@ With the links' rate estimates preset to 880 Mbit/s, the first commit came 0.3 a
 ## Result
 
 These figures include the release's other work: fewer rounds, cheaper members and a faster start of the links.
-[results.md](../../docs/benchmarks/results.md#the-reference-deployment) has every run. Cells are the median seconds to target and of the job.
+[results.md](earlier-results.md#the-reference-deployment) has every run. Cells are the median seconds to target and of the job.
 
 | Case | Before | After | Goal |
 |---|---|---|---|

@@ -230,7 +230,7 @@ Five replica machines of 8 cores ran both a five- and a three-replica deployment
 ### The repeat at commit 7e52858
 
 The same runs, once each after the last change to the source, had **no violation**: 110 faults and 767 recomputed
-versions. `member_guards`, `full_disk` and `storage_faults` passed too. docs/benchmarks/results.md has the figures.
+versions. `member_guards`, `full_disk` and `storage_faults` passed too. [The earlier results](earlier-results.md) have the figures.
 
 - Each deployment skipped one fault of a follower, which came 9 s after sector damage and found no target.
 - Cutting off a site with its members for 6 s cost 15 s, against 6 and 12 s in the first run. The cause was not
@@ -271,7 +271,7 @@ automatic promotion.
 
 ### The run at commit c417d47
 
-It ran once. The history, disk and promotion checks found **no violation**; docs/benchmarks/results.md has the figures.
+It ran once. The history, disk and promotion checks found **no violation**; [The earlier results](earlier-results.md) have the figures.
 
 A sixth job then lost power on every member machine. Model files and row counts were intact, but all 2,000 data
 digests changed. `data-history.json` was replaced without fsync, so it came back truncated, without the checks'

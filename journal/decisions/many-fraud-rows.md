@@ -57,3 +57,27 @@ Its plateau now also counts a fifth of the reference rows' recall.
 | cards-300k, one seed | .216 | .230 | 33 | 41 |
 | cards-1200k | .217, .224 | .224, .229 | 29, 26 | 36, 32 |
 | mixed-40k, one seed | .143 | .142 | 27 | 33 |
+
+## The network alone on the presets
+
+    python -m benchmarks.quality.window.compare DATA_DIR...
+
+Cells are the test table's AUC and its recall at 0.1% false positives. fedauc is the network alone with 40 units ([the results page](../../docs/benchmarks/results.md#model-quality) has whole jobs), and shows the median (worst) of the unused job seeds 1101 to 1105.
+LightGBM ran once, and the pooled model also has the reference rows. `card_window` ran with `simulate` and three replicas, and `bank_pilot` in process. Empty cells were not measured.
+
+| Preset | fedauc | Pooled LightGBM | The largest member's LightGBM |
+|---|---|---|---|
+| `card_window` | .9366 (.9359); .323 (.314) | | |
+| `instant_scams` | | .9376; .232 | .8718; .076 |
+| `bank_pilot` | .9291 (.9285); .221 (.217) | .9338; .251 | .9170; .155 |
+
+`benchmarks.quality.window.generate_fraud_counts` writes tables that differ only in their count of fraud rows. These are medians of the same seeds, in process, on tables that were also used for tuning.
+
+| Fraud rows | `mixed` | `cards` | `rules` |
+|---|---|---|---|
+| 40,000 | .9387; .148 | .9098; .214 | .8362; .083 |
+| 300,000 | .9446; .156 | .9117; .222 | .8518; .105 |
+| 1,200,000 | .9457; .159 | .9124; .212 | .8573; .112 |
+
+`benchmarks.quality.window.version_losses` checks whether a job ends 0.005 AUC or a quarter of the recall below an earlier version, beyond sampling error.
+None of 50 jobs on those nine tables and `bank_pilot` did. On 17 small public tables, 4 of 85 jobs did: two on loans, with a loss of up to 0.075 AUC, and two on labour, whose recall is about 0.002.

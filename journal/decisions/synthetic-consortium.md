@@ -26,7 +26,7 @@ The first amplitude missed the range at the pilot size, whose 10,000 fraud rows 
 fraud rows (1 million rows) the reference is 0.881.
 
 ## Tuning the references
-A coordinate search took 21-45 trials per data set. The results are in docs/benchmarks/results.md. On mixed-300, one
+A coordinate search took 21-45 trials per data set. The results are in [the earlier results](earlier-results.md). On mixed-300, one
 seed each, from the best trial (Muon, cross-entropy, 8,000 steps, 0.9381):
 
 | Change | AUC |

@@ -6,7 +6,7 @@ On the month data, the recall at 0.1% false positives was 22% below pooled Light
 legitimate row's coefficient at 1, so the top 0.1% of the rows carry about 1% of their class's weight.
 
 Figures are from the in-process runner. "Day 38" has data seed 1, on which LightGBM's recall is .309. Unless marked, they
-are tuning runs of one to three seeds; one run's recall varies by about .015. Final figures are in docs/benchmarks/results.md.
+are tuning runs of one to three seeds; one run's recall varies by about .015. Final figures are in [the earlier results](earlier-results.md).
 
 ## The first prototype
 

@@ -1,4 +1,4 @@
-"""One member of 12 adds shared noise, on the `regional-12` table of docs/benchmarks/results.md.
+"""One member of 12 adds shared noise, on the `regional-12` table of the attack grid.
 
 In about one job of 25, the reference screen lowers that member's weight before the noise screen's
 warm-up ends. The noise screen must still find the evidence, and remove the remaining weight. Which

@@ -112,7 +112,7 @@ clipped and noisy. This table overfits less that way: the absent job has .9664, 
 
 The bold runs are regional-300's seed 23102, where three jobs also named honest members (one before the change). Its honest job with 250 rows fell from .9740 to .9659, because
 the restored sum had the lasting offsets of honest members whose rows the reference lacks. So the test restores only a share of the weights if the noise
-threshold is below half of the reference's error. That job then has .9733, and the bold runs lose .0261 and .0211. [results.md](../../../docs/benchmarks/results.md#release-040-on-fresh-seeds) has a later build, on seeds that tuned nothing.
+threshold is below half of the reference's error. That job then has .9733, and the bold runs lose .0261 and .0211. [results.md](../../decisions/earlier-results.md#release-040-on-fresh-seeds) has a later build, on seeds that tuned nothing.
 
 On seed 23203 with 250 rows, the honest job still fell from .9736 to .9669. The largest penalty alone causes that, by excluding honest members.
 So that penalty now rises from 38 to 44 with the restored share, and the job has .9727. On seeds 23301-23304, which tuned nothing, such honest jobs have a mean of .9721 before

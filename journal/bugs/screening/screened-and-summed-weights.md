@@ -22,6 +22,6 @@ regional-300. The fraud class used the norm limit of the legitimate one, which t
 
 **Tests.** `tests/screening/test_summed_weights.py`, and `test_few_scores_imply_the_mass_of_the_batch_whose_weight_they_have`.
 The attack grid's plan `counts` has false row counts, batch sizes and score counts in each class and direction;
-[results.md](../../../docs/benchmarks/results.md#hostile-members) has its losses. `few_scores` no longer hides false rows, so `normal_mass` now forges its scores too.
+[results.md](../../../journal/decisions/earlier-results.md#hostile-members) has its losses. `few_scores` no longer hides false rows, so `normal_mass` now forges its scores too.
 
 **Cost.** The screener computes the levels four times per round instead of once. The time was not measured. No format changed.
