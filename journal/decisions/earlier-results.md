@@ -560,7 +560,7 @@ or triples its alert rate.
 | `regional` | 44 | 4 | 20 | 0 |
 | A cluster's first job (`--first-job --repeats 1`) | 22 | 0 | 17 | **6** |
 
-Members' noise differs between runs, so a case near a [limit](../../docs/operators/jobs.md#promotion), such as unreported fraud, can pass.
+Members' noise differs between runs, so a case near a [limit](../../docs/operators/promotion.md), such as unreported fraud, can pass.
 
 ## Scoring speed
 

@@ -40,7 +40,7 @@ def draw_metric(axes: Axes, rows: list[dict[str, str]], metric: str, title: str)
     for table_index in range(0, len(TABLE_LABELS), 2):
         axes.axhspan(table_index - 0.5, table_index + 0.5, color="#f1f3f6")
     axes.set_yticks(range(len(TABLE_LABELS)), TABLE_LABELS.values())
-    axes.set(title=title, ylim=(len(TABLE_LABELS) - 0.5, -0.5), xmargin=0.22)
+    axes.set(title=title, ylim=(len(TABLE_LABELS) - 0.5, -0.5), xmargin=0.28)
     axes.tick_params(axis="y", length=0)
     axes.spines[["top", "right", "left"]].set_visible(False)
 
