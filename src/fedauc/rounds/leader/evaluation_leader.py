@@ -1,7 +1,7 @@
 """The leader's side of an evaluation: one `SumRound`, whose result ends the job.
 
-Like a `JobLeader`, it serves one epoch and is built from committed state alone. It adds no version.
-Only a `Refinement` passes from one epoch to the next, and a new leader starts without it.
+It adds no version. Only a `Refinement` passes from one epoch to the next, and a new leader starts
+without it.
 """
 
 import math
@@ -29,15 +29,13 @@ from fedauc.masking.plan import Integers
 from fedauc.masking.quantization import Vectors
 from fedauc.masking.shares import SumShare, add_partial_sums
 from fedauc.masking.summaries import Summaries
-from fedauc.protocol.operator_messages import Job, JobStatus
 from fedauc.rounds.leader.driver import Steps, SumRequest, create_secret_generator, run_task
+from fedauc.rounds.leader.epoch_leader import EpochLeader
 from fedauc.rounds.leader.epochs import Epochs
 from fedauc.rounds.leader.masked_sum import MaskedSum
-from fedauc.rounds.leader.participation_tracker import ParticipationTracker
-from fedauc.rounds.leader.sum_round import SumContext, SumRound
+from fedauc.rounds.leader.sum_round import SumRound
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.messages.role_messages import OpenWithheld, RoleResult, WithheldShare
-from fedauc.rounds.messages.worker_messages import OpenRound, RoundMessage, SetHelperKey
 from fedauc.rounds.policy.quorum import CLASS_NAMES, join_names
 from fedauc.rounds.state.archive import Archive
 from fedauc.rounds.state.model_state import ModelState
@@ -105,7 +103,7 @@ class CountSum(MaskedSum):
         return sums, is_opened
 
 
-class EvaluationLeader:
+class EvaluationLeader(EpochLeader):
     def __init__(
         self,
         environment: Environment,
@@ -117,10 +115,10 @@ class EvaluationLeader:
         refinement: Refinement | None,
         start_refinement: Callable[[Refinement], None],
     ) -> None:
-        self._environment, self._state, self._epochs = environment, state, epochs
+        super().__init__(environment, state, archive, epochs, stage_updates=lambda _: None)
         self._propose_record, self._start_refinement = propose_record, start_refinement
-        self._job = job = archive.read_job(state.jobs[-1])
-        self._layout = msgspec.msgpack.decode(job.snapshot.broadcast, type=EvaluationTask).layout
+        task = msgspec.msgpack.decode(self._job.snapshot.broadcast, type=EvaluationTask)
+        self._layout = task.layout
         self._refinement = refinement
         version, finished = self._layout.settings.version, state.list_finished_evaluations()
         repeated = [item for item in finished if item.evaluated_version == version]
@@ -131,36 +129,15 @@ class EvaluationLeader:
             self._layout = refinement.layout
             self._same_version.append(refinement.coarse_record.result)
         self._previous = archive.read_evaluation(finished[-1]) if finished else None
-        self._names = {index: name for name, index in job.members.items()}
-        self.participation = ParticipationTracker(environment, state, job)
         self.participation.open_round(is_waiting_round=True, previous_findings=[])
-        context = SumContext(environment, epochs, self.participation, self._names, lambda _: None)
-        self._round = SumRound(context, next(round_ids))
+        self._round = SumRound(self._context, next(round_ids))
         self._sum: CountSum | None = None
         self._planned: CountPlan
-        self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
         self._steps = self._run_evaluation()
-
-    def handle_message(self, worker_index: int, message: RoundMessage) -> None:
-        self._round.handle_message(worker_index, message)
 
     def handle_role_result(self, message: RoleResult) -> None:
         if self._sum:
             self._sum.handle_result(message)
-
-    def advance_state(self) -> None:
-        """Do what is due. Raises `TrainingError` if the job cannot continue."""
-        self.deadline = next(self._steps, math.inf)
-
-    def close(self) -> None:
-        self._steps.close()
-
-    def list_epoch_messages(self) -> list[SetHelperKey | OpenRound]:
-        announcement = self._round.announcement if self._round.is_collecting else None
-        return [message for message in (self._epochs.key_message, announcement) if message]
-
-    def get_status(self, job: Job) -> JobStatus:
-        return self.participation.get_status(job, self._round.is_collecting)
 
     def _run_evaluation(self) -> Steps[None]:
         refinement = self._refinement

@@ -1,8 +1,6 @@
 """The leader's side of a job: it joins a `JobDriver` with one `SumRound` per version.
 
-A `JobLeader` serves one epoch. It is built from committed state alone, and is discarded when
-leadership changes, a worker, the helper or the screener fails, or the job ends. Only the version
-that lists an update accepts it.
+Only the version that lists an update accepts it.
 
 While a version is evaluated and replicated, its round is prepared, and members compute on its
 `Proposal`. That round opens only once the version has committed. If it does not, the epoch ends.
@@ -14,7 +12,6 @@ from collections.abc import Callable, Iterator
 from fedauc.masking.codec import UpdateCodec
 from fedauc.masking.leader import EpochMembers, LeaderAggregator
 from fedauc.protocol.member_messages import RoundModel
-from fedauc.protocol.operator_messages import Job, JobStatus
 from fedauc.rounds.leader.driver import (
     JobDriver,
     Steps,
@@ -22,14 +19,14 @@ from fedauc.rounds.leader.driver import (
     create_secret_generator,
     run_task,
 )
+from fedauc.rounds.leader.epoch_leader import EpochLeader
 from fedauc.rounds.leader.epochs import Epochs
 from fedauc.rounds.leader.masked_sum import MaskedSum
-from fedauc.rounds.leader.participation_tracker import ParticipationTracker
-from fedauc.rounds.leader.sum_round import SumContext, SumRound
+from fedauc.rounds.leader.sum_round import SumRound
 from fedauc.rounds.leader.training_driver import BaseVersion, TrainingDriver
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.messages.role_messages import RoleResult
-from fedauc.rounds.messages.worker_messages import OpenRound, Propose, RoundMessage, SetHelperKey
+from fedauc.rounds.messages.worker_messages import Propose, RoundMessage
 from fedauc.rounds.state.archive import Archive
 from fedauc.rounds.state.model_state import ModelState
 from fedauc.rounds.state.records import Record, RoundRepeated, UpdateRecord, VersionCommitted
@@ -41,7 +38,7 @@ from fedauc.training.contract.interface import Snapshot
 MAX_PROPOSING_COLLECTION_SECONDS = 20.0
 
 
-class JobLeader:
+class JobLeader(EpochLeader):
     def __init__(
         self,
         environment: Environment,
@@ -53,10 +50,9 @@ class JobLeader:
         stage_updates: Callable[[list[UpdateRecord]], None],
         prepare_review: Callable[[VersionCommitted], Callable[[], VersionCommitted]],
     ) -> None:
-        self._environment, self._epochs, self._round_ids = environment, epochs, round_ids
+        super().__init__(environment, state, archive, epochs, stage_updates)
+        self._round_ids, job = round_ids, self._job
         self._propose_record, self._prepare_review = propose_record, prepare_review
-        self._state = state  # The only source of the job and of its chain of versions.
-        self._job = job = archive.read_job(state.jobs[-1])
         snapshot = archive.read_snapshot(
             state.job_state.repetition_index or state.job_state.snapshot_index
         )
@@ -67,15 +63,11 @@ class JobLeader:
         self._preparation: Steps[None] | None = None
         self._prepared: tuple[SumRequest, MaskedSum] | None = None  # The newest round.
         self._commit_seconds = 0.0
-        self.participation = ParticipationTracker(environment, state, job)
-        names = {index: name for name, index in job.members.items()}
-        self._context = SumContext(environment, epochs, self.participation, names, stage_updates)
-        self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
         self._round = self._open_round(snapshot, [])
         self._steps = self._run_rounds(base.version)
 
     def handle_message(self, worker_index: int, message: RoundMessage) -> None:
-        self._round.handle_message(worker_index, message)
+        super().handle_message(worker_index, message)
         self._driver.handle_message(worker_index, message)
 
     def handle_role_result(self, message: RoleResult) -> None:
@@ -83,24 +75,14 @@ class JobLeader:
             self._prepared[1].handle_result(message)
 
     def advance_state(self) -> None:
-        """Do what is due. Raises `TrainingError` if the job cannot continue."""
         if self._preparation:
             next(self._preparation, None)
-        self.deadline = next(self._steps, math.inf)
+        super().advance_state()
 
     def close(self) -> None:
-        """End the generators, whose frames would keep this epoch's memory in a reference cycle."""
-        self._steps.close()
+        super().close()
         if self._preparation:
             self._preparation.close()
-
-    def list_epoch_messages(self) -> list[SetHelperKey | OpenRound]:
-        """Return what a new worker host needs to join the epoch."""
-        announcement = self._round.announcement if self._round.is_collecting else None
-        return [message for message in (self._epochs.key_message, announcement) if message]
-
-    def get_status(self, job: Job) -> JobStatus:
-        return self.participation.get_status(job, self._round.is_collecting)
 
     def _run_rounds(self, base_version: int) -> Steps[None]:
         yield from self._driver.load_state()

@@ -19,6 +19,7 @@ from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
 from fedauc.replication.contract.interface import EntryUnavailableError, ReplicatedLog
+from fedauc.rounds.leader.epoch_leader import EpochLeader
 from fedauc.rounds.leader.epochs import Epochs
 from fedauc.rounds.leader.evaluation_leader import EvaluationLeader, Refinement
 from fedauc.rounds.leader.job_leader import JobLeader
@@ -87,10 +88,10 @@ class ModelRuntime:
         # When the job's start or newest version was applied. None if it predates this process.
         self._advance_time: float | None = None
         self._barrier_index = 0  # Rounds wait until this index is applied.
-        self._leader: JobLeader | EvaluationLeader | None = None
+        self._leader: EpochLeader | None = None
         self._start: QueuedStart | None = None
         self._epochs = Epochs(environment, 0)
-        self._is_epoch_unused = False  # Started for an announced job, and has had no `JobLeader`.
+        self._is_epoch_unused = False  # Started for an announced job, and has had no leader.
         self._abort: JobAborted | None = None
         self._repetition: tuple[RoundRepeated, float] | None = None  # And when it was applied.
         self._refinement: Refinement | None = None  # Of the evaluation that `_epochs` serves.
@@ -131,7 +132,7 @@ class ModelRuntime:
             self.stop_rounds()
 
     def handle_new_worker_host(self) -> None:
-        self._is_epoch_unused = False  # Only a `JobLeader` repeats the epoch's key for a new host.
+        self._is_epoch_unused = False  # Only an `EpochLeader` repeats the key for a new host.
 
     def handle_worker_message(
         self, worker_index: int, message: Presence | MemberReport | Failure | RoundMessage
@@ -238,7 +239,7 @@ class ModelRuntime:
         self._epochs.start_epoch((self._proposer.serving_term, next(self._proposer.round_ids)))
         self._is_epoch_unused = True
 
-    def _create_leader(self, job: Job) -> JobLeader | EvaluationLeader:
+    def _create_leader(self, job: Job) -> EpochLeader:
         if not (self._is_epoch_unused and self._epochs.job_id == job.job_id):
             self._start_epoch(job.job_id)
         self._is_epoch_unused = False
