@@ -31,7 +31,9 @@ def test_negated_or_inverted_day_is_left_out_without_ranges(tmp_path, column):
 def test_fall_of_the_members_auc_by_0_015_on_2000_scores_prevents_a_promotion(monkeypatch):
     run_job(system := System(ROW_COUNTS))
     difference = Estimate(0, 0.001, -0.002, 0.002)
-    monkeypatch.setattr("fedauc.rounds.policy.promotion.compare_auc", lambda *scores: difference)
+    monkeypatch.setattr(
+        "fedauc.rounds.policy.model_comparison.compare_auc", lambda *scores: difference
+    )
     run_job(system, warm_start_version=4)
     aucs = (0.83,) * 6 + (0.815, 0.815)
     assert not review_with_member_aucs(system, monkeypatch, aucs, auc=0.7).is_promoted

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from fedauc.rounds.policy.promotion import MAX_AUC_LOSS
+from fedauc.rounds.policy.model_comparison import MAX_AUC_LOSS
 from fedauc.rounds.state.member_evidence import estimate_member_auc
 from fedauc.training.contract.settings import TrainingSettings
 from tests.rounds.false_scores import encode_entries

@@ -58,7 +58,7 @@ def review_with_member_aucs(system, monkeypatch, member_aucs, **metrics):
     records, coordinator = system.list_records(), system.coordinator
     aucs = dict(zip((item.snapshot.pool_entries for item in records), member_aucs, strict=True))
     monkeypatch.setattr(
-        "fedauc.rounds.policy.promotion.estimate_member_auc",
+        "fedauc.rounds.policy.member_agreement.estimate_member_auc",
         lambda entries, paired=None: (aucs[entries], 2000),
     )
     metrics = msgspec.structs.replace(records[-1].metrics, **metrics)

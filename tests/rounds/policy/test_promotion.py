@@ -14,17 +14,11 @@ from fedauc.algorithms.scores import quantize_scores
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.data.features.spec import CategoricalFeature, FeatureSpec
 from fedauc.protocol.data_report import DataFinding
-from fedauc.rounds.policy.promotion import (
-    MAX_ABSENT_TABLE_COUNT,
-    has_same_interface,
-    is_difference_acceptable,
-    review_promotion,
-)
+from fedauc.rounds.policy.absent_holders import MAX_ABSENT_TABLE_COUNT
+from fedauc.rounds.policy.model_comparison import has_same_interface, is_difference_acceptable
+from fedauc.rounds.policy.promotion import review_promotion
 from fedauc.rounds.state.member_evidence import estimate_member_auc
-from fedauc.rounds.state.records import (
-    RECORD_FORMAT_VERSION,
-    CertificatesRevoked,
-)
+from fedauc.rounds.state.records import RECORD_FORMAT_VERSION, CertificatesRevoked
 from testing.job_records import create_start_record
 from tests.rounds import promotions
 from tests.rounds.harness import System, generate_rows
@@ -57,7 +51,7 @@ def test_better_version_is_promoted_unless_the_job_is_a_trial(system):
 
 def test_tolerated_losses_on_one_table_do_not_add_up(system, monkeypatch):
     loss = Estimate(-0.0008, 0.0001, -0.001, -0.0006)
-    monkeypatch.setattr("fedauc.rounds.policy.promotion.compare_auc", lambda *scores: loss)
+    monkeypatch.setattr("fedauc.rounds.policy.model_comparison.compare_auc", lambda *scores: loss)
     assert run_job(system).is_promoted
     assert run_job(system).is_promoted
     promotion = run_job(system)
@@ -78,7 +72,7 @@ def test_warm_start_on_a_harder_table_must_not_lower_the_members_auc(
         for version, auc in ((4, 0.93), (5, first_member_auc), (7, 0.90), (8, 0.90))
     }
     monkeypatch.setattr(
-        "fedauc.rounds.policy.promotion.estimate_member_auc",
+        "fedauc.rounds.policy.member_agreement.estimate_member_auc",
         lambda entries, paired=None: member_aucs[entries],
     )
     record = archive.read_version(8)[0]
@@ -103,13 +97,15 @@ def test_limit_applies_to_the_members_mean_auc_of_the_last_rounds(
     system, monkeypatch, new_aucs, score_count, margin, is_promoted
 ):
     difference = Estimate(0, margin / 2, -margin, margin)
-    monkeypatch.setattr("fedauc.rounds.policy.promotion.compare_auc", lambda *scores: difference)
+    monkeypatch.setattr(
+        "fedauc.rounds.policy.model_comparison.compare_auc", lambda *scores: difference
+    )
     run_job(system, warm_start_version=4)
     records = system.list_records()
     entries = [record.snapshot.pool_entries for record in records]
     aucs = dict(zip(entries, (0.83,) * 6 + new_aucs, strict=True))
     monkeypatch.setattr(
-        "fedauc.rounds.policy.promotion.estimate_member_auc",
+        "fedauc.rounds.policy.member_agreement.estimate_member_auc",
         lambda entries, paired=None: (aucs[entries], score_count),
     )
     metrics, coordinator = msgspec.structs.replace(records[-1].metrics, auc=0.7), system.coordinator
@@ -126,7 +122,7 @@ def test_gain_on_a_table_that_leaks_its_labels_is_refused(
     system, monkeypatch, warm_start_version, member_auc, is_promoted
 ):
     run_job(system, warm_start_version=warm_start_version)
-    monkeypatch.setattr("fedauc.rounds.policy.promotion._check_member_auc", lambda *arguments: ())
+    monkeypatch.setattr("fedauc.rounds.policy.promotion.check_member_auc", lambda *arguments: ())
     aucs = (0.93,) * 5 + (member_auc,) * 3
     auc = system.list_records()[3].metrics.auc + 0.02
     promotion = review_with_member_aucs(system, monkeypatch, aucs, auc=auc)
@@ -139,7 +135,7 @@ def test_gain_needs_the_members_that_screening_has_removed(
     system, monkeypatch, removed_count, is_promoted
 ):
     run_job(system)
-    monkeypatch.setattr("fedauc.rounds.policy.promotion._check_member_auc", lambda *arguments: ())
+    monkeypatch.setattr("fedauc.rounds.policy.promotion.check_member_auc", lambda *arguments: ())
     records, coordinator = system.list_records(), system.coordinator
     segment = decode_segment(records[-1].snapshot.pool_entries)
     groups = segment.groups.copy()
@@ -150,7 +146,9 @@ def test_gain_needs_the_members_that_screening_has_removed(
         metrics=msgspec.structs.replace(records[-1].metrics, auc=records[3].metrics.auc + 0.02),
         snapshot=msgspec.structs.replace(records[-1].snapshot, pool_entries=entries),
     )
-    monkeypatch.setattr("fedauc.rounds.policy.promotion._list_final_versions", lambda *_: [record])
+    monkeypatch.setattr(
+        "fedauc.rounds.policy.member_agreement._list_final_versions", lambda *_: [record]
+    )
     promotion = review_promotion(
         record, coordinator.get_model().state, coordinator.get_model().archive, []
     ).promotion
@@ -160,7 +158,9 @@ def test_gain_needs_the_members_that_screening_has_removed(
 
 def test_training_noise_of_the_first_rounds_does_not_prevent_a_promotion(system, monkeypatch):
     difference = Estimate(0, 0.01, -0.02, 0.02)
-    monkeypatch.setattr("fedauc.rounds.policy.promotion.compare_auc", lambda *scores: difference)
+    monkeypatch.setattr(
+        "fedauc.rounds.policy.model_comparison.compare_auc", lambda *scores: difference
+    )
     run_job(system, warm_start_version=4, rounds=3)
     member_aucs = (0.83,) * 4 + (0.81, 0.81, 0.825)
     assert review_with_member_aucs(system, monkeypatch, member_aucs, auc=0.7).is_promoted
@@ -312,7 +312,9 @@ def test_significant_loss_beyond_the_tolerance_is_refused(value, margin, expecte
 def test_sampling_error_of_one_round_does_not_prevent_a_promotion(monkeypatch):
     run_job(system := System(ROW_COUNTS))
     difference = Estimate(0, 0.001, -0.002, 0.002)
-    monkeypatch.setattr("fedauc.rounds.policy.promotion.compare_auc", lambda *scores: difference)
+    monkeypatch.setattr(
+        "fedauc.rounds.policy.model_comparison.compare_auc", lambda *scores: difference
+    )
     run_job(system, warm_start_version=4, rounds=3)
     aucs = (0.83,) * 4 + (0.822, 0.822, 0.819)
     assert review_with_member_aucs(system, monkeypatch, aucs, auc=0.7).is_promoted

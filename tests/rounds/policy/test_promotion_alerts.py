@@ -9,7 +9,7 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, Promotion, SubmitJob
-from fedauc.rounds.policy import promotion as promotion_module
+from fedauc.rounds.policy import model_comparison
 from fedauc.rounds.state.records import ChunkStored, compute_digest
 from fedauc.training.holdout.chunks import encode_holdout_chunks
 from fedauc.training.holdout.optional_columns import list_needed_columns
@@ -100,7 +100,7 @@ def test_acceptance_of_an_optional_column_outlasts_a_job_that_does_not_need_it(s
 
 def test_optional_column_of_a_model_that_0_3_promoted_needs_one_promotion(system, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(promotion_module, "list_needed_columns", lambda *_: [])
+        patch.setattr(model_comparison, "list_needed_columns", lambda *_: [])
         assert run_alert_job(system, optional_columns=("b",)).is_promoted
     jobs = system.coordinator.get_model().state.jobs
     jobs[-1] = msgspec.structs.replace(jobs[-1], promotion=Promotion(True, "as 0.3.0 recorded it"))

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.rounds.policy import promotion
+from fedauc.rounds.policy import member_agreement, model_comparison, promotion
 from fedauc.rounds.replica.coordinator import Coordinator
 from fedauc.rounds.state.archive import Archive
 from fedauc.rounds.worker.ingest import Ingest
@@ -107,9 +107,9 @@ def count_nested_calls(events, outer, inner):
 @pytest.mark.parametrize(
     ("module", "name"),
     [
-        (promotion, "compare_auc"),
+        (model_comparison, "compare_auc"),
         (promotion, "list_majority_findings"),
-        (promotion, "estimate_member_auc"),
+        (member_agreement, "estimate_member_auc"),
         (evaluator, "compute_metrics"),
     ],
 )

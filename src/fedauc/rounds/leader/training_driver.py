@@ -29,7 +29,7 @@ from fedauc.rounds.messages.worker_messages import (
     ScoreCandidates,
     ShardScores,
 )
-from fedauc.rounds.policy.promotion import (
+from fedauc.rounds.policy.model_comparison import (
     decide_promotion,
     has_same_interface,
     list_promotion_chunks,

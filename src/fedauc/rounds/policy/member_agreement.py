@@ -1,0 +1,139 @@
+"""Rule 4 of promotion.py: the members' shared scores must not contradict the held-out table."""
+
+import math
+from collections.abc import Iterator
+from statistics import NormalDist
+
+import numpy as np
+
+from fedauc.masking.plan import MIN_GROUP_ROWS
+from fedauc.protocol.operator_messages import Promotion
+from fedauc.rounds.policy.model_comparison import MAX_AUC_LOSS
+from fedauc.rounds.policy.scored_version import list_scored_versions
+from fedauc.rounds.state.archive import Archive
+from fedauc.rounds.state.member_evidence import compute_kept_share, estimate_member_auc
+from fedauc.rounds.state.records import JobStarted, VersionCommitted
+
+MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the members' rows.
+# A job's first rounds can have more input noise and dropout, which lower the members' AUC.
+NOISY_ROUND_COUNT = 2
+MIN_KEPT_WEIGHT_SHARE = 0.75  # Of the fraud class after screening, to confirm a gain.
+
+
+def check_member_auc(record: VersionCommitted, job: JobStarted, archive: Archive) -> Iterator[str]:
+    """Members' shared scores measure the parent of a version without the table's labels."""
+    if not _measure_parent(record, job, archive):
+        return
+    if not (versions := list_scored_versions(record, archive)):
+        if job.spec.min_sum_rows >= MIN_GROUP_ROWS:  # A smaller class never shares scores.
+            yield "the job's last rounds lack the members' scores of a class"
+        return
+    scored = versions[0]
+    estimate = estimate_member_auc(scored.snapshot.pool_entries)
+    if estimate and (parent := _measure_parent(scored, job, archive)):
+        auc, separation = parent
+        if _bound_separation(*estimate, 1) < MIN_SEPARATION_SHARE * separation:
+            yield (
+                f"held-out table: version {scored.version - 1} has AUC {auc:.3f} on it, but "
+                f"{estimate[0]:.3f} on the members' rows"
+            )
+
+
+def _measure_parent(
+    record: VersionCommitted, job: JobStarted, archive: Archive
+) -> tuple[float, float] | None:
+    """Return the held-out AUC and least separation of the previous round, if that is positive."""
+    if record.version - 1 == job.plan.start_version:
+        return None
+    metrics = archive.read_version(record.version - 1)[0].metrics
+    separation = _bound_separation(metrics.auc, sum(metrics.positive_histogram), -1)
+    return (metrics.auc, separation) if separation > 0 else None
+
+
+def check_recorded_aucs(
+    record: VersionCommitted, promotion: Promotion, archive: Archive
+) -> Iterator[str]:
+    """A wrong column moves both models' AUCs on the table, but lowers only the new one at members.
+
+    A damaged column lowers them on the table, and one that leaks the label raises them.
+    """
+    version, difference = promotion.baseline_version, promotion.auc_difference
+    if not (difference and (earlier := find_differing_baseline(record, archive))):
+        return
+    job = archive.get_job(record.job_id)
+    old_versions, new_versions = (_list_final_versions(item, archive) for item in (earlier, record))
+    first_version = job.start_version + 1
+    first = archive.read_version(first_version)[0] if first_version < record.version else record
+    assert isinstance(first, VersionCommitted)
+    if record.metrics.auc > earlier.metrics.auc:
+        yield from _check_kept_weight(first, new_versions)
+    # A new fraud pattern also lowers both AUCs. But it already does so in the job's first round, in
+    # which members score their current rows with the promoted weights.
+    is_better_warm_start = difference.low > 0 and job.parent_version == version
+    if is_better_warm_start and estimate_member_auc(first.snapshot.pool_entries):
+        old_versions = [first]
+    if not (comparison := _compare_member_aucs(old_versions, new_versions)):
+        return
+    old, new, standard_error = comparison
+    if old - new > max(MAX_AUC_LOSS, 2 * standard_error):
+        yield (
+            f"since version {version}, the AUC went from {earlier.metrics.auc:.3f} to "
+            f"{record.metrics.auc:.3f} on the held-out table, and fell from {old:.3f} to "
+            f"{new:.3f} on the members' rows"
+        )
+
+
+def _check_kept_weight(first: VersionCommitted, versions: list[VersionCommitted]) -> Iterator[str]:
+    """Screening trusts the table, so it can remove the members that would contradict a gain."""
+    shares = [
+        compute_kept_share(first.snapshot.pool_entries, item.snapshot.pool_entries, indexes)
+        for item in versions
+        if (indexes := [update.member_index for update in item.updates])
+    ]
+    if (share := max(shares, default=1)) < MIN_KEPT_WEIGHT_SHARE:
+        yield (
+            f"held-out table: the AUC rose on it, but screening removed {1 - share:.0%} of the "
+            "members' fraud weight, so their rows cannot confirm that"
+        )
+
+
+def find_differing_baseline(record: VersionCommitted, archive: Archive) -> VersionCommitted | None:
+    """Return the version that `record` would replace, if its recorded AUC clearly differs."""
+    promotion = record.promotion
+    if not (promotion and promotion.is_promoted and promotion.baseline_version):
+        return None
+    earlier = archive.read_version(promotion.baseline_version)[0]
+    is_different = abs(earlier.metrics.auc - record.metrics.auc) > MAX_AUC_LOSS
+    return earlier if is_different and isinstance(earlier, VersionCommitted) else None
+
+
+def _list_final_versions(record: VersionCommitted, archive: Archive) -> list[VersionCommitted]:
+    """Return the scored versions in the second half of the job up to `record`."""
+    round_count = record.version - archive.get_job(record.job_id).start_version
+    count = min(math.ceil(round_count / 2), max(round_count - NOISY_ROUND_COUNT, 1))
+    return list_scored_versions(record, archive)[:count] or [record]
+
+
+def _compare_member_aucs(
+    old_versions: list[VersionCommitted], new_versions: list[VersionCommitted]
+) -> tuple[float, float, float] | None:
+    """Return the mean AUC of each list, and a bound on the standard error of their difference."""
+    estimates = []
+    for index in range(max(len(old_versions), len(new_versions))):
+        entries = [v[index % len(v)].snapshot.pool_entries for v in (old_versions, new_versions)]
+        if all(pair := (estimate_member_auc(*entries), estimate_member_auc(*reversed(entries)))):
+            estimates.append(pair)
+    if not estimates:
+        return None
+    aucs, counts = np.array(estimates).mean(axis=0).T
+    variances = abs(aucs * (1 - aucs)) / (counts * [len(old_versions), len(new_versions)])
+    return aucs[0], aucs[1], math.sqrt(variances.sum())
+
+
+def _bound_separation(auc: float, fraud_row_count: int, direction: int) -> float:
+    """Return the normal quantile of `auc` plus `direction` times two standard errors or more.
+
+    It is proportional to the distance between the classes, so it also tells 0.93 from 0.9999.
+    """
+    variance = (abs(auc * (1 - auc)) + 1 / (4 * fraud_row_count)) / fraud_row_count
+    return NormalDist().inv_cdf(np.clip(auc + 2 * direction * math.sqrt(variance), 1e-6, 1 - 1e-6))
