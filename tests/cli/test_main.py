@@ -3,10 +3,11 @@ from typer.testing import CliRunner
 
 from fedauc.api import Cluster
 from fedauc.cli.main import app
-from fedauc.client.operator.connection import ClusterConnection, UnavailableError
+from fedauc.client.operator.connection import ClusterConnection
 from fedauc.client.operator.key_changes import fetch_allowlist
 from fedauc.errors import describe_error
 from fedauc.pki.allowlist import Allowlist
+from fedauc.protocol.operator_errors import UnavailableError
 from fedauc.protocol.operator_messages import Revoke
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until

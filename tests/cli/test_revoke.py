@@ -9,7 +9,6 @@ import pytest
 from fedauc.cli.revoke import revoke_identity
 from fedauc.client.operator import key_changes
 from fedauc.client.operator.async_cluster import AsyncCluster
-from fedauc.client.operator.connection import RequestError
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import (
     Applicant,
@@ -20,6 +19,7 @@ from fedauc.deployment.provisioning import (
 from fedauc.deployment.roster import load_roster, mark_revoked
 from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import KeyChange
+from fedauc.protocol.operator_errors import RequestError
 from fedauc.rounds.state.records import MembersEnrolled, decode_record
 from testing.credentials import enroll_copy, shift_wall_clock
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster

@@ -5,7 +5,7 @@ from typer import Typer
 from typer.testing import CliRunner
 
 from fedauc.cli.status import show_status
-from fedauc.client.operator.connection import UnavailableError
+from fedauc.protocol.operator_errors import UnavailableError
 from fedauc.protocol.operator_messages import ReplicaStatus
 from fedauc.replication.contract.generation import create_initial_generation
 from fedauc.replication.contract.interface import LogStatus

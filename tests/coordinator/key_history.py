@@ -83,7 +83,7 @@ class KeyHistory:
             while self.system.log.reads:  # Heartbeats confirm reads while entries wait.
                 self.system.log.reads.pop()()
             self.system.run_until_idle()
-            self.api.wake_waiters()
+            self.api.leader_log.wake_waiters()
 
     async def send_request(self, author, request):
         """Return the response, or None if it waits for a commit."""

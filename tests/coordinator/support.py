@@ -36,7 +36,7 @@ class RecordingClient(ClusterConnection):
 
     def advance_state(self):
         self.system.run_until_idle()
-        self.api.wake_waiters()
+        self.api.leader_log.wake_waiters()
 
     def _is_verified(self, replica_id):
         return True

@@ -183,7 +183,7 @@ def cancel_job(
 @contextmanager
 def _report_confirmation(request_name: str) -> Iterator[None]:
     """Distinguish the timeout of a later read from that of the request itself."""
-    from fedauc.client.operator.connection import UnavailableError
+    from fedauc.protocol.operator_errors import UnavailableError
 
     try:
         yield
@@ -195,7 +195,7 @@ def _report_confirmation(request_name: str) -> Iterator[None]:
 def _report_job(cluster: "Cluster", job_id: int, wait: bool, is_json_output: bool) -> None:
     from fedauc.cli.progress import JobProgress
     from fedauc.client.operator.cluster import JobError
-    from fedauc.client.operator.connection import UnavailableError
+    from fedauc.protocol.operator_errors import UnavailableError
 
     if wait:
         try:

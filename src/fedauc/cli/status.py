@@ -22,7 +22,7 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
     from fedauc.cli.job_list import print_model_list
     from fedauc.cli.progress import describe_job, describe_two_replica_screening
     from fedauc.client.operator.cluster import Cluster
-    from fedauc.client.operator.connection import UnavailableError
+    from fedauc.protocol.operator_errors import UnavailableError
 
     job_status = newest = job_error = None
     models = []

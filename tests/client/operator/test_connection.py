@@ -10,10 +10,11 @@ import pytest
 
 from benchmarks.faults.faulty_link import BOTH_DIRECTIONS, HOST, FaultyLink
 from fedauc.api import Cluster
-from fedauc.client.operator.connection import CONTROL_LIMITS, ClusterConnection, UnavailableError
+from fedauc.client.operator.connection import CONTROL_LIMITS, ClusterConnection
 from fedauc.deployment.config import ReplicaAddress, load_operator_config, load_replica_config
 from fedauc.deployment.provisioning import create_deployment
 from fedauc.protocol import operator_messages as api
+from fedauc.protocol.operator_errors import UnavailableError
 from fedauc.replication.contract.interface import LogStatus
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport import endpoints

@@ -12,11 +12,11 @@ import pytest
 
 from fedauc.cli import promote
 from fedauc.client.operator.async_cluster import AsyncCluster
-from fedauc.client.operator.connection import RequestError
 from fedauc.coordinator.api.operator_api import MAX_CONCURRENT_CALLS
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Enrollment, Identity
 from fedauc.protocol import operator_messages as api
+from fedauc.protocol.operator_errors import RequestError
 from fedauc.rounds.state.records import JobAborted, VersionPromoted
 from fedauc.transport.endpoints import CredentialsRejectedError
 from testing.job_records import create_start_record

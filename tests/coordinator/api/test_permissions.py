@@ -10,7 +10,7 @@ import msgspec
 import pytest
 
 from fedauc.api import Cluster, FedaucError, JobSpec
-from fedauc.client.operator.connection import ClusterConnection, RequestError
+from fedauc.client.operator.connection import ClusterConnection
 from fedauc.client.operator.generation_connection import GenerationConnection
 from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from fedauc.deployment.config import load_operator_config
@@ -19,6 +19,7 @@ from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol import generation_messages
 from fedauc.protocol import operator_messages as api
+from fedauc.protocol.operator_errors import RequestError
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 from tests.support import wait_until
 

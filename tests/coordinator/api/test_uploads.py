@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from fedauc.client.jobs.upload_window import MAX_PENDING_CHUNKS, UploadWindow
 from fedauc.client.operator import connection as connection_module
 from fedauc.client.operator.async_cluster import AsyncCluster
-from fedauc.coordinator.api.operator_api import OperatorApi, StaleRequestError
+from fedauc.coordinator.api.operator_api import OperatorApi
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import create_deployment
 from fedauc.errors import FedaucError
@@ -21,6 +21,7 @@ from fedauc.pki.allowlist import KeyChange
 from fedauc.pki.identity import Identity
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec
+from fedauc.protocol.operator_errors import StaleRequestError
 from fedauc.protocol.operator_messages import PrepareJob, SubmitJob
 from fedauc.rounds.leader.submission import SubmissionError
 from tests.coordinator.support import RecordingClient
@@ -54,7 +55,7 @@ def test_each_repeated_chunk_is_answered_and_logged_once(seed):
         client = RecordingClient()
         first_index = client.state.applied_index
         calls = (client.call_replica(0, api.PutChunk(data), type(None)) for data in chunks)
-        client.api._schedule_advance = lambda: loop.call_soon(client.advance_state)
+        client.api.leader_log._schedule_advance = lambda: loop.call_soon(client.advance_state)
         loop = asyncio.get_running_loop()
         await asyncio.gather(*calls)
         return client.state.applied_index - first_index
@@ -208,8 +209,10 @@ def test_submission_that_another_model_overtakes_keeps_its_initial_snapshot():
     engine, request = Mock(wraps=system.engine), system.create_request(rounds=2)
     request = replace(request, read_index=system.log.commit_index)
     api = OperatorApi(system.coordinator, None, system.log, engine, [], None, None, None)
-    api._wait_until = AsyncMock()
-    api._commit_change = AsyncMock(side_effect=StaleRequestError("another job has started"))
+    api.leader_log.wait_until = AsyncMock()
+    api.leader_log.commit_change = AsyncMock(
+        side_effect=StaleRequestError("another job has started")
+    )
 
     async def submit_twice():
         for _ in range(2):

@@ -17,12 +17,7 @@ import msgspec
 from fedauc.client.jobs.upload_window import UploadWindow
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.operator import key_changes, members
-from fedauc.client.operator.connection import (
-    ClusterConnection,
-    RequestError,
-    Result,
-    is_outcome_unknown,
-)
+from fedauc.client.operator.connection import ClusterConnection, Result, is_outcome_unknown
 from fedauc.client.operator.evaluation_request import create_evaluation_settings
 from fedauc.deployment.config import load_operator_config
 from fedauc.evaluation.result import EvaluationResult
@@ -32,6 +27,7 @@ from fedauc.protocol import operator_messages as api
 from fedauc.protocol.audit import AuditEvent
 from fedauc.protocol.job import JobSpec, validate_job_spec
 from fedauc.protocol.job_report import JobReport
+from fedauc.protocol.operator_errors import RequestError
 from fedauc.protocol.stored_model import StoredModel, create_member_spec
 from fedauc.replication.contract.generation import Generation
 

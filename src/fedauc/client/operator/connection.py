@@ -17,6 +17,12 @@ import msgspec
 from fedauc.deployment.config import OperatorConfig
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
+from fedauc.protocol.operator_errors import (
+    REVOKED_OPERATOR_MESSAGE,
+    RequestError,
+    StaleRequestError,
+    UnavailableError,
+)
 from fedauc.protocol.stored_model import StoredModel
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import (
@@ -38,22 +44,9 @@ CONTROL_LIMITS = Limits(
 RETRY_SECONDS = 0.05
 PROBES_PER_TIMEOUT = 6
 MAX_QUERY_EXTENSION_SECONDS = 60.0  # Bounds the wait for a replica that sends no complete response.
-REVOKED_OPERATOR_MESSAGE = "this operator certificate is revoked"
 
 
 _decode_response = msgspec.msgpack.Decoder(api.Response).decode
-
-
-class RequestError(FedaucError):
-    """The leader refused the request."""
-
-
-class StaleRequestError(RequestError):
-    """The state has changed since the `read_index` of a `ConditionalRequest`."""
-
-
-class UnavailableError(FedaucError):
-    """No replica could answer."""
 
 
 _ERROR_TYPES = {"error": RequestError, "stale": StaleRequestError, "unavailable": UnavailableError}

@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 
 from fedauc.arguments import list_names
-from fedauc.client.operator.connection import RequestError
 from fedauc.data.features.spec import (
     CategoricalFeature,
     FeatureSpec,
@@ -12,6 +11,7 @@ from fedauc.data.features.spec import (
 )
 from fedauc.data.features.value_matching import KeyRules, ValueMatcher
 from fedauc.evaluation.layout import MAX_SEGMENT_COUNT, EvaluationSettings
+from fedauc.protocol.operator_errors import RequestError
 
 DEFAULT_WEIGHT_COLUMN = "amount"
 

@@ -6,10 +6,11 @@ from typing import TypeVar
 
 import msgspec
 
-from fedauc.client.operator.connection import CONTROL_LIMITS, UnavailableError
+from fedauc.client.operator.connection import CONTROL_LIMITS
 from fedauc.deployment.config import ClientConfig, Config, ReplicaAddress
 from fedauc.pki.generation_pin import format_key_digest
 from fedauc.protocol.generation_messages import GenerationRequest, GenerationResponse
+from fedauc.protocol.operator_errors import UnavailableError
 from fedauc.replication.contract.generation import GenerationError
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Connection, TransportError, connect, format_address

@@ -12,12 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedauc.client.operator.connection import (
-    ClusterConnection,
-    RequestError,
-    Result,
-    is_outcome_unknown,
-)
+from fedauc.client.operator.connection import ClusterConnection, Result, is_outcome_unknown
 from fedauc.client.operator.event_loop import DaemonResolverLoop
 from fedauc.deployment.authority_directory import load_authority_config
 from fedauc.deployment.config import OperatorConfig
@@ -26,6 +21,7 @@ from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import Allowlist, KeyChange
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol import operator_messages as api
+from fedauc.protocol.operator_errors import RequestError
 from fedauc.timeouts import TIMEOUTS
 
 REVOCATION_TIMEOUT_SECONDS = 30.0

@@ -8,7 +8,6 @@ from typing import Self
 
 from msgspec.structs import replace
 
-from fedauc.client.operator.connection import UnavailableError
 from fedauc.client.operator.generation_connection import GenerationConnection
 from fedauc.deployment.config import OperatorConfig, ReplicaAddress
 from fedauc.errors import FedaucError
@@ -18,6 +17,7 @@ from fedauc.protocol.generation_messages import (
     PrepareGeneration,
     ReplicaReport,
 )
+from fedauc.protocol.operator_errors import UnavailableError
 from fedauc.replication.contract.generation import Voter
 from fedauc.replication.contract.interface import DirectoryReport
 

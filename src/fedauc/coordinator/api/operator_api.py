@@ -3,57 +3,36 @@
 import asyncio
 import logging
 import time
-from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
 
-from fedauc.client.operator.connection import (
+from fedauc.coordinator.api.erasure import create_erasure_record
+from fedauc.coordinator.api.job_reports import JobReports
+from fedauc.coordinator.api.leader_log import LeaderLog, NotLeaderError, create_author
+from fedauc.coordinator.api.permissions import PermissionDeniedError, require_permission
+from fedauc.coordinator.api.submissions import Submissions
+from fedauc.errors import FedaucError, describe_error
+from fedauc.pki.identity import Identity, validate_name
+from fedauc.protocol import operator_messages as api
+from fedauc.protocol.operator_errors import (
     REVOKED_OPERATOR_MESSAGE,
     StaleRequestError,
     UnavailableError,
 )
-from fedauc.coordinator.api.erasure import create_erasure_record
-from fedauc.coordinator.api.job_reports import JobReports
-from fedauc.coordinator.api.permissions import PermissionDeniedError, require_permission
-from fedauc.coordinator.api.staged_jobs import StagedJobs
-from fedauc.errors import FedaucError, describe_error
-from fedauc.pki.identity import Identity, validate_name
-from fedauc.protocol import operator_messages as api
-from fedauc.protocol.audit import Author
 from fedauc.replication.contract.interface import EntryUnavailableError, ReplicatedLog
-from fedauc.rounds.leader.evaluation_submission import create_evaluation_record
-from fedauc.rounds.leader.submission import (
-    SubmissionError,
-    create_job_record,
-    create_plan,
-    create_queue_record,
-    find_attempted_job,
-    find_submitted_job,
-    move_probe_rows,
-    read_snapshot_inputs,
-    require_members,
-)
 from fedauc.rounds.replica.coordinator import Coordinator
-from fedauc.rounds.state.model_state import ModelState
 from fedauc.rounds.state.records import (
     CertificatesRevoked,
-    ChunkStored,
-    JobDescription,
-    JobQueued,
-    JobStarted,
     KeyChanged,
     MembersEnrolled,
-    Record,
     RetentionSet,
     VersionPromoted,
-    compute_digest,
 )
 from fedauc.timeouts import TIMEOUTS
-from fedauc.training.contract.interface import Engine, Snapshot
+from fedauc.training.contract.interface import Engine
 from fedauc.transport.endpoints import Connection
 from fedauc.wire import list_unsupported_fields, require_no_names
 
@@ -90,21 +69,6 @@ _request_decoder: msgspec.msgpack.Decoder[api.OperatorRequest] = msgspec.msgpack
 )
 
 
-@dataclass
-class _Submissions:
-    """What is in progress for one model."""
-
-    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
-    preparation: tuple[object, asyncio.Task[Snapshot]] | None = None  # With its inputs.
-    # The log index and data by digest, until they are committed.
-    proposed_chunks: dict[bytes, tuple[int, bytes]] = field(default_factory=dict)
-    staged_jobs: StagedJobs = field(default_factory=StagedJobs)
-
-
-class NotLeaderError(FedaucError):
-    """The client repeats its request on another replica."""
-
-
 class OperatorApi:
     def __init__(
         self,
@@ -119,18 +83,14 @@ class OperatorApi:
     ) -> None:
         # By request type, for those that need no replicated state.
         self.handlers: dict[type, Callable[[Any], object]] = {}
-        self.require_disk_space: Callable[[], None] = lambda: None
         self._coordinator = coordinator
         self._state = coordinator.state
         self._reports = reports
         self._log = log
-        self._engine = engine
-        self._allowed_modules = allowed_modules
         self._get_status = get_status
         self._get_summary = get_summary
-        self._schedule_advance = schedule_advance
-        self._waiters: dict[asyncio.Future[None], tuple[int, Callable[[], bool]]] = {}
-        self._submissions: defaultdict[str, _Submissions] = defaultdict(_Submissions)  # By model.
+        self.leader_log = LeaderLog(coordinator, log, schedule_advance)
+        self._submissions = Submissions(coordinator, self.leader_log, engine, allowed_modules)
         self._tasks: dict[asyncio.Task[None], tuple[Connection, type]] = {}  # The request's type.
 
     def handle_message(self, connection: Connection, data: bytes) -> None:
@@ -152,12 +112,6 @@ class OperatorApi:
         for task in self._tasks:
             task.cancel()
 
-    def wake_waiters(self) -> None:
-        """Called after each `Coordinator.advance_state`."""
-        for future, (term, condition) in self._waiters.items():
-            if not future.done() and (term != self._coordinator.serving_term or condition()):
-                future.set_result(None)
-
     async def _answer_call(
         self, connection: Connection, call_id: int, request: api.OperatorRequest | FedaucError
     ) -> None:
@@ -173,9 +127,9 @@ class OperatorApi:
                 send_response("ok", self._get_status())
                 return
             if isinstance(request, _PreparingRequest):
-                self._require_leadership()
+                self.leader_log.require_leadership()
             else:
-                await self._wait_for_linearizable_read()
+                await self.leader_log.wait_for_linearizable_read()
             await self._admit_operator(identity)
             require_permission(identity, request, self._state.get_job)
             send_response("ok", await self._execute_request(request, identity))
@@ -196,7 +150,7 @@ class OperatorApi:
             # A later revocation of `operator` makes the request stale, whatever its `read_index`.
             read_index = min(request.read_index, state.applied_index)
             request = msgspec.structs.replace(request, read_index=read_index)
-            self._check_read_index(request)
+            self.leader_log.check_read_index(request)
         match request:
             case api.GetAppliedIndex():
                 return state.applied_index
@@ -212,38 +166,32 @@ class OperatorApi:
             case api.GetKeys():
                 return api.Keys(state.allowlist, state.roster)
             case api.PutChunk():
-                await self._store_chunk(state.get_model(request.model_name), request.data, operator)
+                model = state.get_model(request.model_name)
+                await self._submissions.store_chunk(model, request.data, operator)
             case api.AnnounceJob():
-                self.require_disk_space()
+                self.leader_log.require_disk_space()
                 self._coordinator.announce_job(request)
             case api.ListChunks(model_name):
                 return list(state.get_model(model_name).chunk_indexes)
             case api.PrepareJob():
-                self._prepare_job(request.request)
+                self._submissions.prepare_job(request.request)
             case api.StageJob():
-                return await self._stage_job(request, operator)
+                return await self._submissions.stage_job(request, operator)
             case api.GetStagedJob(model_name):
-                submissions = self._submissions.get(model_name)
-                return submissions.staged_jobs.get_job(operator) if submissions else None
-            case api.SubmitStagedJob():
-                model = state.get_model(request.model_name)
-                async with self._submissions[model.name].lock:
-                    return await self._submit_staged_job(request, model, operator)
-            case api.SubmitJob():
-                model = state.get_model(request.spec.model_name)
-                async with self._submissions[model.name].lock:
-                    return await self._submit_job(request, model, operator)
+                return self._submissions.get_staged_job(model_name, operator)
+            case api.SubmitJob() | api.SubmitStagedJob():
+                return await self._submissions.submit_job(request, operator)
             case api.SubmitEvaluation():
-                return await self._submit_evaluation(request, operator)
+                return await self._submissions.submit_evaluation(request, operator)
             case api.GetEvaluation(job_id):
                 job = state.get_job(job_id)
                 return self._coordinator.get_model(job.model_name).archive.read_evaluation(job)
             case api.CancelJob(job_id, reason):
-                await self._wait_for_pending_changes()
-                self._check_read_index(request)
+                await self.leader_log.wait_for_pending_changes()
+                self.leader_log.check_read_index(request)
                 reason = reason or f"cancelled by {operator.role} {operator.name}"
                 self._coordinator.abort_job(job_id, "cancelled", reason, create_author(operator))
-                await self._wait_until(lambda: state.get_job(job_id).has_ended)
+                await self.leader_log.wait_until(lambda: state.get_job(job_id).has_ended)
                 return state.get_job(job_id)
             case api.ListJobs():
                 return state.list_jobs(request.model_name)
@@ -266,11 +214,11 @@ class OperatorApi:
                 return [e for e in events if since is None or (e.time and e.time >= since)]
             case api.EraseTables(before):
                 record = create_erasure_record(self._log, state, before)
-                await self._commit_change(request, record, operator)
+                await self.leader_log.commit_change(request, record, operator)
                 return state.erasure
             case api.SetRetention(days):
                 if days != state.erasure.retention_days:
-                    await self._commit_change(request, RetentionSet(days), operator)
+                    await self.leader_log.commit_change(request, RetentionSet(days), operator)
                 return state.erasure
             case api.GetErasure():
                 return state.erasure
@@ -288,10 +236,10 @@ class OperatorApi:
                 raise FedaucError(f"invalid request: cannot revoke {item.role} {item.name!r}")
         allowlist, index = self._state.allowlist, 0
         if serials := set(request.serials) - allowlist.revoked_serials:
-            index = self._propose_record(CertificatesRevoked(sorted(serials)), operator)
+            index = self.leader_log.propose_record(CertificatesRevoked(sorted(serials)), operator)
         if changes := list(filter(allowlist.is_changed_by, request.revocations)):
-            index = self._propose_record(KeyChanged(changes), operator)
-        await self._wait_until(lambda: self._state.applied_index >= index)
+            index = self.leader_log.propose_record(KeyChanged(changes), operator)
+        await self.leader_log.wait_until(lambda: self._state.applied_index >= index)
 
     async def _promote_version(self, request: api.PromoteVersion, operator: Identity) -> int:
         """Return the replaced version, or 0 if an earlier copy of `request` has replaced it."""
@@ -302,22 +250,12 @@ class OperatorApi:
         if any(item.attempt_id == attempt_id for item in state.manual_promotions):
             return 0
         promotion = api.ManualPromotion(version, operator.name, time.time(), attempt_id)
-        await self._wait_for_pending_changes()
+        await self.leader_log.wait_for_pending_changes()
         replaced_version = state.promoted_version
-        await self._commit_change(request, VersionPromoted(promotion, state.name), operator)
+        await self.leader_log.commit_change(
+            request, VersionPromoted(promotion, state.name), operator
+        )
         return replaced_version
-
-    async def _store_chunk(self, model: ModelState, data: bytes, operator: Identity) -> None:
-        digest, proposed = compute_digest(data), self._submissions[model.name].proposed_chunks
-        if digest in model.chunk_indexes:
-            return
-        if digest not in proposed:
-            proposed[digest] = self._propose_record(ChunkStored(data, model.name), operator), data
-        index = proposed[digest][0]
-        try:
-            await self._wait_until(lambda: self._state.applied_index >= index)
-        finally:
-            proposed.pop(digest, None)
 
     async def _enroll_members(self, request: api.Enroll, operator: Identity) -> None:
         roster = {member.name: member for member in self._state.roster}
@@ -342,134 +280,9 @@ class OperatorApi:
         if len({member.name for member in self._state.roster + changes}) > api.MAX_MEMBER_COUNT:
             raise FedaucError(f"the roster is limited to {api.MAX_MEMBER_COUNT} members")
         if changes:
-            await self._commit_change(request, MembersEnrolled(changes, unlogged_serials), operator)
-
-    def _prepare_job(self, request: api.SubmitJob) -> asyncio.Task[Snapshot] | None:
-        model = self._state.get_model(request.spec.model_name)
-        is_busy = model.is_busy() or self._submissions[model.name].lock.locked()
-        # On a slow link, a cluster's first enrollment may still be uncommitted.
-        if is_busy or not model.list_active_members():
-            return None
-        self._check_submission(request, model)
-        return self._prepare_snapshot(request, model)
-
-    async def _stage_job(self, staging: api.StageJob, operator: Identity) -> api.Submission:
-        """Holds no lock, so another submission can overtake it and cancel its preparation."""
-        request, model = staging.request, self._state.get_model(staging.request.spec.model_name)
-        self._check_submission(request, model)
-        if missing := _list_missing_chunks(request, model):
-            return api.Submission(None, missing)
-        if preparation := self._prepare_job(request):
-            await asyncio.wait([preparation])
-            if not preparation.cancelled():
-                preparation.result()
-        staged_job = self._submissions[model.name].staged_jobs.add_job(staging, model, operator)
-        return api.Submission(None, staged_job=staged_job)
-
-    async def _submit_staged_job(
-        self, request: api.SubmitStagedJob, model: ModelState, operator: Identity
-    ) -> api.Submission:
-        if job := find_attempted_job(request.request_id, request.attempt_id, model.list_jobs()):
-            return api.Submission(job)
-        staged_jobs = self._submissions[model.name].staged_jobs
-        staged = staged_jobs.find_request(request.attempt_id, model, operator)
-        if isinstance(staged, str):
-            return api.Submission(None, outdated_reason=staged)
-        fields = {"request_id": request.request_id, "read_index": request.read_index}
-        return await self._submit_job(msgspec.structs.replace(staged, **fields), model, operator)
-
-    async def _submit_job(
-        self, request: api.SubmitJob, model: ModelState, operator: Identity
-    ) -> api.Submission:
-        state = self._state
-        while True:
-            self._check_read_index(request)
-            if job := find_submitted_job(request, model.list_jobs()):
-                return api.Submission(job)
-            if model.promoted_version != (request.baseline.version if request.baseline else 0):
-                raise SubmissionError(
-                    f"version {model.promoted_version} was promoted during the submission; "
-                    "submit it again"
-                )
-            self._check_submission(request, model)
-            preparation = None if model.is_busy() else self._prepare_snapshot(request, model)
-            if missing := _list_missing_chunks(request, model):
-                return api.Submission(None, missing)
-            if preparation and not preparation.done():
-                await asyncio.wait([preparation])
-                continue  # The state may have changed meanwhile.
-            job_id = state.next_job_id
-            await self._commit_change(
-                request,
-                create_job_record(request, job_id, model, preparation.result(), time.time())
-                if preparation
-                else create_queue_record(request, job_id, model, time.time()),
-                operator,
+            await self.leader_log.commit_change(
+                request, MembersEnrolled(changes, unlogged_serials), operator
             )
-            # Only now: another model's submission can make this one stale, and it is then repeated.
-            self._submissions[model.name].preparation = None
-            self._submissions[model.name].staged_jobs.remove_job(operator)
-            return api.Submission(state.get_job(job_id))
-
-    async def _submit_evaluation(
-        self, request: api.SubmitEvaluation, operator: Identity
-    ) -> api.Job:
-        model = self._coordinator.get_model(request.model_name)
-        for job in model.state.list_jobs():
-            if job.attempt_id == request.attempt_id:
-                return job
-        require_members(model.state)
-        job_id = self._state.next_job_id
-        record = create_evaluation_record(request, job_id, model.state, model.archive, time.time())
-        await self._commit_change(request, record, operator)
-        return self._state.get_job(job_id)
-
-    def _check_submission(self, request: api.SubmitJob, model: ModelState) -> None:
-        module = request.spec.model.module
-        if module and module not in self._allowed_modules:
-            raise SubmissionError(
-                f"model.module={module!r} is not in the replica's allowed_modules"
-            )
-        require_members(model)
-
-    def _prepare_snapshot(
-        self, request: api.SubmitJob, state: ModelState
-    ) -> asyncio.Task[Snapshot]:
-        """Compute the initial snapshot in a thread, while the report rows are still uploaded."""
-        archive = self._coordinator.get_model(state.name).archive
-        submissions, digests = self._submissions[state.name], request.list_reference_digests()
-
-        def has_chunk(digest: bytes) -> bool:
-            return digest in submissions.proposed_chunks or digest in state.chunk_indexes
-
-        async def create_snapshot() -> Snapshot:
-            await self._wait_until(
-                lambda: self._state.erasure != erasure or all(map(has_chunk, digests))
-            )
-            if self._state.erasure != erasure:
-                raise StaleRequestError("an erasure is newer than the request")
-            chunks = {digest: data for digest, (_, data) in submissions.proposed_chunks.items()}
-            indexes = {d: state.chunk_indexes[d] for d in digests if d not in chunks}
-            for digest, index in indexes.items():
-                chunks[digest] = archive.read_chunk(index)
-                await asyncio.sleep(0)  # The reference rows can have hundreds of megabytes.
-            return await asyncio.to_thread(
-                read_snapshot_inputs(request, state, archive, self._engine, chunks)
-            )
-
-        plan = create_plan(request, state, request.probe_rows)
-        term, erasure = self._coordinator.serving_term, self._state.erasure
-        # The client completes the report filter after `PrepareJob`. Only members use it.
-        features = msgspec.structs.replace(request.feature_spec, report_filter=None)
-        inputs = term, erasure, plan, request.spec, features, digests
-        if submissions.preparation is None or submissions.preparation[0] != inputs:
-            if submissions.preparation:
-                submissions.preparation[1].cancel()
-            task = asyncio.create_task(create_snapshot())
-            # No request awaits the error of an abandoned submission.
-            task.add_done_callback(lambda done: done.cancelled() or done.exception())
-            submissions.preparation = inputs, task
-        return submissions.preparation[1]
 
     async def _get_progress(self, request: api.GetProgress) -> api.Progress:
         job_id = self._state.get_job(request.job_id).job_id
@@ -483,7 +296,7 @@ class OperatorApi:
             await self._reports.read_new_entries(job_id)  # The job's last answer needs them.
             with suppress(TimeoutError):
                 await asyncio.wait_for(
-                    self._wait_until(has_new_progress), TIMEOUTS.progress_wait_seconds
+                    self.leader_log.wait_until(has_new_progress), TIMEOUTS.progress_wait_seconds
                 )
         job = self._state.get_job(job_id)
         status, summaries = await self._get_job_status(job), []
@@ -518,71 +331,13 @@ class OperatorApi:
                 break
         return entries
 
-    async def _wait_for_linearizable_read(self) -> None:
-        self._require_leadership()
-        confirmed = asyncio.Event()
-        self._coordinator.request_read(confirmed.set)
-        await self._wait_until(confirmed.is_set)
-
     async def _admit_operator(self, operator: Identity) -> None:
         """Append the operator's key if it is new. Raise if an entry of the log refuses it."""
         admission = self._coordinator.admission
         if admission.get_allowlist().is_new_key(operator):
             admission.present_certificate(operator)
-            await self._wait_until(lambda: not admission.get_allowlist().is_new_key(operator))
+            await self.leader_log.wait_until(
+                lambda: not admission.get_allowlist().is_new_key(operator)
+            )
         if admission.get_allowlist().describe_refusal(operator):
             raise FedaucError(REVOKED_OPERATOR_MESSAGE)
-
-    def _check_read_index(self, request: api.ConditionalRequest) -> None:
-        if (index := self._state.change_index) > request.read_index:
-            raise StaleRequestError(f"entry {index} is newer than read_index={request.read_index}")
-
-    async def _commit_change(
-        self, request: api.ConditionalRequest, record: Record, operator: Identity
-    ) -> None:
-        await self._wait_for_pending_changes()
-        self._check_read_index(request)
-        self._require_leadership()
-        if isinstance(request, api.SubmitJob) and request.probe_rows:
-            assert isinstance(record, JobQueued | JobStarted)
-            chunk = ChunkStored(request.probe_rows, record.model_name)
-            record = move_probe_rows(record, self._propose_record(chunk, operator))
-        index = self._propose_record(record, operator)
-        await self._wait_until(lambda: self._state.applied_index >= index)
-
-    def _propose_record(self, record: Record, operator: Identity) -> int:
-        if isinstance(record, ChunkStored | JobDescription):
-            self.require_disk_space()
-        record = msgspec.structs.replace(record, author=create_author(operator))
-        return self._coordinator.propose_record(record)
-
-    async def _wait_for_pending_changes(self) -> None:
-        """Until the caller's next `await`, the state has every change that precedes its own."""
-        while self._coordinator.has_pending_change():
-            await self._wait_until(lambda: not self._coordinator.has_pending_change())
-
-    async def _wait_until(self, condition: Callable[[], bool]) -> None:
-        """Raise `NotLeaderError` if the serving term ends first."""
-        self._require_leadership()
-        term = self._coordinator.serving_term
-        future = asyncio.get_running_loop().create_future()
-        self._waiters[future] = term, condition
-        self._schedule_advance()
-        try:
-            await future
-        finally:
-            del self._waiters[future]
-        self._require_leadership(term)
-
-    def _require_leadership(self, term: int | None = None) -> None:
-        if not self._coordinator.is_serving() or term not in (None, self._coordinator.serving_term):
-            status = self._log.get_status()
-            raise NotLeaderError(status.detail or f"its role is {status.role}")
-
-
-def _list_missing_chunks(request: api.SubmitJob, model: ModelState) -> list[bytes]:
-    return [digest for digest in request.list_chunk_digests() if digest not in model.chunk_indexes]
-
-
-def create_author(identity: Identity) -> Author:
-    return Author(identity.role, identity.name, identity.serial, time.time())

@@ -1,0 +1,215 @@
+"""Takes a job's chunks, computes its first snapshot meanwhile, and commits its record."""
+
+import asyncio
+import time
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import msgspec
+
+from fedauc.coordinator.api.leader_log import LeaderLog
+from fedauc.coordinator.api.staged_jobs import StagedJobs
+from fedauc.pki.identity import Identity
+from fedauc.protocol import operator_messages as api
+from fedauc.protocol.operator_errors import StaleRequestError
+from fedauc.rounds.leader.evaluation_submission import create_evaluation_record
+from fedauc.rounds.leader.submission import (
+    SubmissionError,
+    create_job_record,
+    create_plan,
+    create_queue_record,
+    find_attempted_job,
+    find_submitted_job,
+    read_snapshot_inputs,
+    require_members,
+)
+from fedauc.rounds.replica.coordinator import Coordinator
+from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.records import ChunkStored, compute_digest
+from fedauc.training.contract.interface import Engine, Snapshot
+
+
+@dataclass
+class _ModelSubmissions:
+    """What is in progress for one model."""
+
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    preparation: tuple[object, asyncio.Task[Snapshot]] | None = None  # With its inputs.
+    # The log index and data by digest, until they are committed.
+    proposed_chunks: dict[bytes, tuple[int, bytes]] = field(default_factory=dict)
+    staged_jobs: StagedJobs = field(default_factory=StagedJobs)
+
+
+class Submissions:
+    def __init__(
+        self,
+        coordinator: Coordinator,
+        leader_log: LeaderLog,
+        engine: Engine,
+        allowed_modules: list[str],
+    ) -> None:
+        self._coordinator, self._state, self._leader_log = (
+            coordinator,
+            coordinator.state,
+            leader_log,
+        )
+        self._engine, self._allowed_modules = engine, allowed_modules
+        self._models: defaultdict[str, _ModelSubmissions] = defaultdict(_ModelSubmissions)
+
+    async def store_chunk(self, model: ModelState, data: bytes, operator: Identity) -> None:
+        digest, proposed = compute_digest(data), self._models[model.name].proposed_chunks
+        if digest in model.chunk_indexes:
+            return
+        if digest not in proposed:
+            proposed[digest] = (
+                self._leader_log.propose_record(ChunkStored(data, model.name), operator),
+                data,
+            )
+        index = proposed[digest][0]
+        try:
+            await self._leader_log.wait_until(lambda: self._state.applied_index >= index)
+        finally:
+            proposed.pop(digest, None)
+
+    def prepare_job(self, request: api.SubmitJob) -> asyncio.Task[Snapshot] | None:
+        model = self._state.get_model(request.spec.model_name)
+        is_busy = model.is_busy() or self._models[model.name].lock.locked()
+        # On a slow link, a cluster's first enrollment may still be uncommitted.
+        if is_busy or not model.list_active_members():
+            return None
+        self._check_submission(request, model)
+        return self._prepare_snapshot(request, model)
+
+    async def stage_job(self, staging: api.StageJob, operator: Identity) -> api.Submission:
+        """Holds no lock, so another submission can overtake it and cancel its preparation."""
+        request, model = staging.request, self._state.get_model(staging.request.spec.model_name)
+        self._check_submission(request, model)
+        if missing := _list_missing_chunks(request, model):
+            return api.Submission(None, missing)
+        if preparation := self.prepare_job(request):
+            await asyncio.wait([preparation])
+            if not preparation.cancelled():
+                preparation.result()
+        staged_job = self._models[model.name].staged_jobs.add_job(staging, model, operator)
+        return api.Submission(None, staged_job=staged_job)
+
+    def get_staged_job(self, model_name: str, operator: Identity) -> api.StagedJob | None:
+        submissions = self._models.get(model_name)
+        return submissions.staged_jobs.get_job(operator) if submissions else None
+
+    async def submit_job(
+        self, request: api.SubmitJob | api.SubmitStagedJob, operator: Identity
+    ) -> api.Submission:
+        name = request.spec.model_name if isinstance(request, api.SubmitJob) else request.model_name
+        model = self._state.get_model(name)
+        async with self._models[model.name].lock:
+            if isinstance(request, api.SubmitJob):
+                return await self._commit_job(request, model, operator)
+            return await self._commit_staged_job(request, model, operator)
+
+    async def _commit_staged_job(
+        self, request: api.SubmitStagedJob, model: ModelState, operator: Identity
+    ) -> api.Submission:
+        if job := find_attempted_job(request.request_id, request.attempt_id, model.list_jobs()):
+            return api.Submission(job)
+        staged_jobs = self._models[model.name].staged_jobs
+        staged = staged_jobs.find_request(request.attempt_id, model, operator)
+        if isinstance(staged, str):
+            return api.Submission(None, outdated_reason=staged)
+        fields = {"request_id": request.request_id, "read_index": request.read_index}
+        return await self._commit_job(msgspec.structs.replace(staged, **fields), model, operator)
+
+    async def _commit_job(
+        self, request: api.SubmitJob, model: ModelState, operator: Identity
+    ) -> api.Submission:
+        state = self._state
+        while True:
+            self._leader_log.check_read_index(request)
+            if job := find_submitted_job(request, model.list_jobs()):
+                return api.Submission(job)
+            if model.promoted_version != (request.baseline.version if request.baseline else 0):
+                raise SubmissionError(
+                    f"version {model.promoted_version} was promoted during the submission; "
+                    "submit it again"
+                )
+            self._check_submission(request, model)
+            preparation = None if model.is_busy() else self._prepare_snapshot(request, model)
+            if missing := _list_missing_chunks(request, model):
+                return api.Submission(None, missing)
+            if preparation and not preparation.done():
+                await asyncio.wait([preparation])
+                continue  # The state may have changed meanwhile.
+            job_id = state.next_job_id
+            await self._leader_log.commit_change(
+                request,
+                create_job_record(request, job_id, model, preparation.result(), time.time())
+                if preparation
+                else create_queue_record(request, job_id, model, time.time()),
+                operator,
+            )
+            # Only now: another model's submission can make this one stale, and it is then repeated.
+            self._models[model.name].preparation = None
+            self._models[model.name].staged_jobs.remove_job(operator)
+            return api.Submission(state.get_job(job_id))
+
+    async def submit_evaluation(self, request: api.SubmitEvaluation, operator: Identity) -> api.Job:
+        model = self._coordinator.get_model(request.model_name)
+        for job in model.state.list_jobs():
+            if job.attempt_id == request.attempt_id:
+                return job
+        require_members(model.state)
+        job_id = self._state.next_job_id
+        record = create_evaluation_record(request, job_id, model.state, model.archive, time.time())
+        await self._leader_log.commit_change(request, record, operator)
+        return self._state.get_job(job_id)
+
+    def _check_submission(self, request: api.SubmitJob, model: ModelState) -> None:
+        module = request.spec.model.module
+        if module and module not in self._allowed_modules:
+            raise SubmissionError(
+                f"model.module={module!r} is not in the replica's allowed_modules"
+            )
+        require_members(model)
+
+    def _prepare_snapshot(
+        self, request: api.SubmitJob, state: ModelState
+    ) -> asyncio.Task[Snapshot]:
+        """Compute the initial snapshot in a thread, while the report rows are still uploaded."""
+        archive = self._coordinator.get_model(state.name).archive
+        submissions, digests = self._models[state.name], request.list_reference_digests()
+
+        def has_chunk(digest: bytes) -> bool:
+            return digest in submissions.proposed_chunks or digest in state.chunk_indexes
+
+        async def create_snapshot() -> Snapshot:
+            await self._leader_log.wait_until(
+                lambda: self._state.erasure != erasure or all(map(has_chunk, digests))
+            )
+            if self._state.erasure != erasure:
+                raise StaleRequestError("an erasure is newer than the request")
+            chunks = {digest: data for digest, (_, data) in submissions.proposed_chunks.items()}
+            indexes = {d: state.chunk_indexes[d] for d in digests if d not in chunks}
+            for digest, index in indexes.items():
+                chunks[digest] = archive.read_chunk(index)
+                await asyncio.sleep(0)  # The reference rows can have hundreds of megabytes.
+            return await asyncio.to_thread(
+                read_snapshot_inputs(request, state, archive, self._engine, chunks)
+            )
+
+        plan = create_plan(request, state, request.probe_rows)
+        term, erasure = self._coordinator.serving_term, self._state.erasure
+        # The client completes the report filter after `PrepareJob`. Only members use it.
+        features = msgspec.structs.replace(request.feature_spec, report_filter=None)
+        inputs = term, erasure, plan, request.spec, features, digests
+        if submissions.preparation is None or submissions.preparation[0] != inputs:
+            if submissions.preparation:
+                submissions.preparation[1].cancel()
+            task = asyncio.create_task(create_snapshot())
+            # No request awaits the error of an abandoned submission.
+            task.add_done_callback(lambda done: done.cancelled() or done.exception())
+            submissions.preparation = inputs, task
+        return submissions.preparation[1]
+
+
+def _list_missing_chunks(request: api.SubmitJob, model: ModelState) -> list[bytes]:
+    return [digest for digest in request.list_chunk_digests() if digest not in model.chunk_indexes]
