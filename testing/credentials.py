@@ -12,9 +12,9 @@ from tempfile import mkdtemp
 from typing import Self
 from unittest.mock import patch
 
-from fedauc.client.operator.connection import CONTROL_LIMITS
 from fedauc.deployment.applicants import Applicant, get_output_directory
 from fedauc.deployment.config import OperatorConfig, ReplicaAddress
+from fedauc.deployment.control_limits import CONTROL_LIMITS
 from fedauc.deployment.provisioning import enroll_applicants
 from fedauc.pki.allowlist import Allowlist
 from fedauc.pki.certificates import Credentials

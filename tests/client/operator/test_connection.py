@@ -10,8 +10,9 @@ import pytest
 
 from benchmarks.faults.faulty_link import BOTH_DIRECTIONS, HOST, FaultyLink
 from fedauc.api import Cluster
-from fedauc.client.operator.connection import CONTROL_LIMITS, ClusterConnection
+from fedauc.client.operator.connection import ClusterConnection
 from fedauc.deployment.config import ReplicaAddress, load_operator_config, load_replica_config
+from fedauc.deployment.control_limits import CONTROL_LIMITS
 from fedauc.deployment.provisioning import create_deployment
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.operator_errors import UnavailableError

@@ -1,9 +1,9 @@
 import asyncio
 from contextlib import ExitStack
 
-from fedauc.client.operator.connection import CONTROL_LIMITS
 from fedauc.coordinator.peers.connections import Peers, Topic
 from fedauc.deployment.config import ReplicaAddress, load_replica_config
+from fedauc.deployment.control_limits import CONTROL_LIMITS
 from fedauc.deployment.provisioning import create_deployment
 from fedauc.simulation.cluster.local_cluster import reserve_port
 from fedauc.transport.endpoints import serve

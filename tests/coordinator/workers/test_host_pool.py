@@ -6,10 +6,10 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fedauc import __version__
-from fedauc.client.operator.connection import CONTROL_LIMITS
 from fedauc.coordinator.workers import host_pool, worker_host
 from fedauc.coordinator.workers.host_messages import HostHello
 from fedauc.deployment.config import load_worker_host_config
+from fedauc.deployment.control_limits import CONTROL_LIMITS
 from fedauc.deployment.provisioning import Applicant, enroll_applicants
 from fedauc.pki.allowlist import Allowlist
 from fedauc.pki.identity import Identity

@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from fedauc.deployment.config import OperatorConfig
+from fedauc.deployment.control_limits import CONTROL_LIMITS
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.operator_errors import (
@@ -25,22 +26,10 @@ from fedauc.protocol.operator_errors import (
 )
 from fedauc.protocol.stored_model import StoredModel
 from fedauc.timeouts import TIMEOUTS
-from fedauc.transport.endpoints import (
-    Connection,
-    CredentialsRejectedError,
-    Limits,
-    TransportError,
-    connect,
-)
+from fedauc.transport.endpoints import Connection, CredentialsRejectedError, TransportError, connect
 from fedauc.wire import decode_strictly
 
 Result = TypeVar("Result")
-
-CONTROL_LIMITS = Limits(
-    max_message_bytes=api.MAX_CONTROL_MESSAGE_BYTES,
-    max_buffered_bytes=4 * api.MAX_CONTROL_MESSAGE_BYTES,
-    max_messages_per_second=None,
-)
 RETRY_SECONDS = 0.05
 PROBES_PER_TIMEOUT = 6
 MAX_QUERY_EXTENSION_SECONDS = 60.0  # Bounds the wait for a replica that sends no complete response.

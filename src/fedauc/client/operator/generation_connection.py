@@ -6,8 +6,8 @@ from typing import TypeVar
 
 import msgspec
 
-from fedauc.client.operator.connection import CONTROL_LIMITS
 from fedauc.deployment.config import ClientConfig, Config, ReplicaAddress
+from fedauc.deployment.control_limits import CONTROL_LIMITS
 from fedauc.pki.generation_pin import format_key_digest
 from fedauc.protocol.generation_messages import GenerationRequest, GenerationResponse
 from fedauc.protocol.operator_errors import UnavailableError

@@ -12,11 +12,11 @@ from collections.abc import Sequence
 import msgspec
 
 from fedauc import __version__
-from fedauc.client.operator.connection import CONTROL_LIMITS
 from fedauc.coordinator.workers.fork_server import ForkServer
 from fedauc.coordinator.workers.host_messages import HostHello, HostReport
 from fedauc.coordinator.workers.worker_pool import START_FAILURE, WorkerPool
 from fedauc.deployment.config import WorkerHostConfig
+from fedauc.deployment.control_limits import CONTROL_LIMITS
 from fedauc.protocol.member_messages import encode_message
 from fedauc.rounds.messages.worker_messages import CoordinatorMessage, WorkerMessage
 from fedauc.rounds.worker.relay import Relay
