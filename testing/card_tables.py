@@ -4,7 +4,6 @@ import numpy as np
 import pyarrow as pa
 
 CARD_COLUMNS = ["balance", "monthly_spend", "income", "yearly_spend"]
-TRANSACTION_COLUMNS = ["amount", "distance_km", "account_age_days", "hour", "merchant"]
 ID_COLUMN = "transaction_id"
 
 
@@ -46,12 +45,3 @@ def create_card_day(
         "label": labels.astype(np.int64),
     }
     return pa.table(columns).take(generator.permutation(row_count))
-
-
-def create_daily_payments(seed: int, day: int, row_count: int) -> pa.Table:
-    """Return legitimate rows that recur on every day with a new ID, at one of three hours."""
-    table = create_card_day(seed, 99, 0, row_count)
-    columns = {name: table[name].to_numpy() for name in table.column_names}
-    columns["hour"] = np.random.default_rng([seed, day, 2]).integers(7, 10, row_count)
-    columns[ID_COLUMN] = columns[ID_COLUMN] + day * row_count
-    return pa.table(columns).filter(~np.isnan(columns["balance"]))

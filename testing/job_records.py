@@ -11,7 +11,7 @@ def create_start_record(
     request: SubmitJob, coordinator: Coordinator, engine: Engine, wall_time: float
 ) -> JobStarted:
     model = coordinator.get_model(request.spec.model_name)
-    snapshot = read_snapshot_inputs(request, model.state, model.archive, engine, {})()
+    snapshot = read_snapshot_inputs(request, model.state, model.record_reader, engine, {})()
     return create_job_record(
         request, coordinator.state.next_job_id, model.state, snapshot, wall_time
     )

@@ -161,18 +161,18 @@ def run_trial(trial: Trial) -> tuple[float, float]:
     return float(roc_auc_score(pooled_data.holdout_labels, scores)), float(recall)
 
 
-def list_neighbours(trial: Trial) -> list[Trial]:
-    neighbours = [trial._replace(schedule=name) for name in ("linear", "cosine", "trapezoid")]
+def list_neighbors(trial: Trial) -> list[Trial]:
+    neighbors = [trial._replace(schedule=name) for name in ("linear", "cosine", "trapezoid")]
     if trial.hidden_widths:
-        neighbours += [trial._replace(loss=name) for name in ("cross-entropy", "pairwise")]
-        neighbours += [trial._replace(optimizer=name) for name in ("adamw", "muon")]
+        neighbors += [trial._replace(loss=name) for name in ("cross-entropy", "pairwise")]
+        neighbors += [trial._replace(optimizer=name) for name in ("adamw", "muon")]
     for factor in (0.5, 2):
-        neighbours += [
+        neighbors += [
             trial._replace(learning_rate=trial.learning_rate * factor),
             trial._replace(decay=trial.decay * factor),
             trial._replace(step_count=min(int(trial.step_count * factor), MAX_STEP_COUNT)),
         ]
-    return neighbours
+    return neighbors
 
 
 def search_trials(pool: Pool, best: Trial) -> tuple[Trial, int]:
@@ -180,7 +180,7 @@ def search_trials(pool: Pool, best: Trial) -> tuple[Trial, int]:
     aucs: dict[Trial, float] = {}
     candidates = [best]
     while True:
-        pending = [t for t in dict.fromkeys(candidates + list_neighbours(best)) if t not in aucs]
+        pending = [t for t in dict.fromkeys(candidates + list_neighbors(best)) if t not in aucs]
         pending.sort(key=lambda trial: -trial.step_count)
         for trial, (auc, _) in zip(pending, pool.imap(run_trial, pending), strict=True):
             aucs[trial] = auc
@@ -191,7 +191,7 @@ def search_trials(pool: Pool, best: Trial) -> tuple[Trial, int]:
         # Also try all the improving changes at once.
         changes = {
             field: value
-            for trial in sorted(list_neighbours(best), key=aucs.__getitem__)
+            for trial in sorted(list_neighbors(best), key=aucs.__getitem__)
             for field, value in trial._asdict().items()
             if aucs[trial] > aucs[best] and value != getattr(best, field)
         }

@@ -22,7 +22,7 @@ Each fix has a test, except the last.
 | A job of one round failed with a false reason under generous row ceilings | The message predated the rule that leaves a sum with too little noise closed | It names that cause |
 
 Afterwards, 1,200 random sequences of contradictory messages to the leader and the helper found nothing else
-(`tests/rounds/worker/test_ingest.py` runs a few).
+(`tests/rounds/worker/test_state_machine.py` runs a few).
 
 ### Tests that changed with the training
 
@@ -39,7 +39,7 @@ Afterwards, 1,200 random sequences of contradictory messages to the leader and t
   a constant in seconds, from 84. Most have no meaning outside their module.
 - Five class names had a second meaning, and were changed. Row sampling and the control port's limits were written twice.
   The unmasked payload's codec served only attacks, and moved there. Two jobs' weights stayed equal, bit for bit.
-- `rounds/worker/ingest.py` and `training/holdout/parts.py` are split, and the repeated exports are gone.
+- `rounds/worker/state_machine.py` and `training/holdout/parts.py` are split, and the repeated exports are gone.
 - The review removed one numeric constant of the training. Each other candidate changed a result, or only regrouped values.
 
 ### Left as it is
@@ -123,7 +123,7 @@ package are signatures, argument lists and field lists.
 |---|---|
 | `Coordinator` has 20 attributes, from 26. But `algorithms/`, `training/` and `screening/` have 144 lines that define one numeric constant, from 134, and the package has 81 such constants in seconds, from 58 | They belong to new mechanisms. `Timeouts` covers only the round |
 | Two classes each are named `Update`, `AnnounceJob`, `Comparison`, `Finding` and `Window`, without the checker's and the archived records | The first is released under both paths; the others are in different packages |
-| `rounds/worker/ingest.py` (434 lines) serves subscriptions and forwards the helper's messages. `training/holdout/parts.py` splits, encodes and scores | A split would have come after the final measurements |
+| `rounds/worker/state_machine.py` (434 lines) serves subscriptions and forwards the helper's messages. `training/holdout/parts.py` splits, encodes and scores | A split would have come after the final measurements |
 | `protocol/member_messages.py` exports seven moved names again, for nine importers | The same |
 | `select_probe_rows` serves only tests | Two lines |
 | A model of 0.2.0 gives `predict` no warning for a negated column or -999 | It has no quantiles. The next job's model does |

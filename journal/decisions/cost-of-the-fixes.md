@@ -40,7 +40,7 @@ A later repetition had CPU waits of 3 to 176 s. Its quietest pair is the first.
 
 ## Model quality
 
-An independent tester compared 74f4e04 with baf836b on 19 tables and five unused seeds. [results.md](earlier-results.md#release-040-against-030) has the
+An independent model tester compared 74f4e04 with baf836b on 19 tables and five unused seeds. [results.md](earlier-results.md#release-040-against-030) has the
 command and every table. These medians lose over .002 AUC or a tenth of the recall:
 
 | Data | AUC difference | Recall at 0.1%: baf836b; 74f4e04 |

@@ -13,7 +13,7 @@ disks or timing. Two campaigns cover those: `benchmarks/faults/fault_campaign.py
 | Subscribing with an old position renewed the message allowance | Up to 2,000 models per second for each hostile member | Only a newer model renews it |
 | A withdrawn decline came back after a worker restart | The member was not awaited again | An update clears the decline |
 
-Each has a test in `tests/rounds/worker/test_ingest.py` that failed before its fix. A test with
+Each has a test in `tests/rounds/worker/test_state_machine.py` that failed before its fix. A test with
 randomly delaying members passed on the old code too, and was dropped. 852 jobs with admissible extreme
 values (zeros, 1e-38, 65,536, row counts of 2^32 - 1) failed none.
 

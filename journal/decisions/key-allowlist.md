@@ -29,7 +29,7 @@ Replicas are not in the allowlist, because a replica must judge its peers before
 `revoke` now uses the authority's key, as `enroll` did. That removed the special cases for an `admin` that revokes itself.
 `Cluster.list_serials` returns one integer that encodes a revocation, so the documented call of 0.4.0 still works.
 
-A renewal of an older certificate copies its issue time and serial. `pki/legacy_revocations.py` applies the stored serials and cutoffs to those.
+A renewal of an older certificate copies its issue time and serial. `pki/compatibility.py` applies the stored serials and cutoffs to those.
 
 ## Evidence
 
@@ -75,7 +75,7 @@ in `tests/deployment/test_key_selection.py`, with their names.
 
 | File | Outcome |
 |---|---|
-| `pki/test_cutoffs.py` | Reading cutoffs is in `pki/test_legacy_revocations.py`. Nothing writes one |
+| `pki/test_cutoffs.py` | Reading cutoffs is in `pki/test_compatibility.py`. Nothing writes one |
 | `pki/test_revocation_list.py`, `deployment/test_stored_revocations.py`, `coordinator/test_revocation_exchange.py`, `test_revocation_storage.py`; the cases on reports and growing lists in `client/test_connection.py`, `coordinator/test_peers.py` and `transport/test_revocation.py` | Removed with the writes, locks and exchange of lists |
 | `coordinator/test_mutual_revocation.py` | In `coordinator/test_interrupted_uploads.py` |
 | `cli/test_revocation_fetch.py`, `test_learned_revocations.py`, `test_enroll_fetch_limits.py` | In `cli/test_enroll.py`, except the cases on a minority's report and on revoking the only replica, which no longer exist |

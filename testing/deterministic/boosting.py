@@ -9,7 +9,7 @@ import numpy as np
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.algorithms.model import compute_precise_scores
-from fedauc.rounds.state.archive import Archive
+from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import VersionCommitted, decode_record
 from fedauc.training.contract.increments import Increments
 from fedauc.trees.ensemble import NETWORK_ALONE, decode_ensemble
@@ -18,7 +18,7 @@ from testing.deterministic.scheduler import ViolationError
 
 
 def check_boosted_versions(
-    entries: list[bytes], archive: Archive, consortium: Consortium, counts: Counter[str]
+    entries: list[bytes], reader: RecordReader, consortium: Consortium, counts: Counter[str]
 ) -> None:
     records = [item for item in map(decode_record, entries) if isinstance(item, VersionCommitted)]
     increments: Increments = ()
@@ -27,7 +27,7 @@ def check_boosted_versions(
         increments = increments * (snapshot.increment_count > 1) + snapshot.increments[-1:]
         if consortium.received_increments[record.job_id, version] - {increments}:
             raise ViolationError(f"a member had other increments than version {version}")
-        model = archive.read_model(version)
+        model = reader.read_model(version)
         ensemble = decode_ensemble(model.ensemble) if model.ensemble else NETWORK_ALONE
         network = create_spec_model(model.model_settings, model.feature_spec)
         weights = np.frombuffer(model.weights, np.float32)

@@ -12,8 +12,8 @@ from fedauc.rounds.messages.worker_messages import CoordinatorMessage, Propose, 
 from fedauc.rounds.replica.coordinator import Coordinator
 from fedauc.rounds.state.records import VersionCommitted
 from fedauc.rounds.state.replicated_state import decode_state, encode_state
-from fedauc.rounds.worker.ingest import Ingest
 from fedauc.rounds.worker.member_link import MemberLink, ProtocolError
+from fedauc.rounds.worker.state_machine import WorkerStateMachine
 from fedauc.training.contract.interface import Engine, TrainingError
 from testing.deterministic.cluster import ELECTION_TIMEOUT_SECONDS, ReplicaProcess
 from testing.deterministic.scheduler import Channel, Process
@@ -29,21 +29,23 @@ class WorkerProcess(Process):
         super().__init__(replica.scheduler)
         self.outbound = Channel(replica, handle_message, _LOCAL_DELAY_SECONDS)
         self.inbound = Channel(self, self._handle_coordinator_message, _LOCAL_DELAY_SECONDS)
-        self._ingest = Ingest(engine, self.outbound.send, self.scheduler.random.randbytes)
+        self._state_machine = WorkerStateMachine(
+            engine, self.outbound.send, self.scheduler.random.randbytes
+        )
         self._links: dict[MemberLink, None] = {}
         self._is_flush_scheduled = False
 
     def add_link(self, link: MemberLink) -> None:
         self._links[link] = None
-        self._ingest.add_link(link)
+        self._state_machine.add_link(link)
 
     def remove_link(self, link: MemberLink) -> None:
         self._links.pop(link, None)
-        self._ingest.remove_link(link)
+        self._state_machine.remove_link(link)
 
     def handle_member_message(self, link: MemberLink, message: MemberMessage) -> None:
         try:
-            self._ingest.handle_member_message(link, message)
+            self._state_machine.handle_member_message(link, message)
         except ProtocolError as error:
             link.close(str(error))
         self._schedule_flush()
@@ -54,7 +56,7 @@ class WorkerProcess(Process):
             link.close("the worker has stopped")
 
     def _handle_coordinator_message(self, message: CoordinatorMessage) -> None:
-        self._ingest.handle_coordinator_message(message)
+        self._state_machine.handle_coordinator_message(message)
         self._schedule_flush()
 
     def _schedule_flush(self) -> None:
@@ -66,7 +68,7 @@ class WorkerProcess(Process):
 
     def _flush_updates(self) -> None:
         self._is_flush_scheduled = False
-        self._ingest.flush_updates()
+        self._state_machine.flush_updates()
 
 
 class CoordinatorHost:

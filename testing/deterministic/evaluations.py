@@ -87,7 +87,9 @@ class EvaluationWorkload(SystemWorkload):
         job_id, now = coordinator.state.next_job_id, self._scheduler.now
         request = SubmitEvaluation(settings, f"evaluation {job_id}")
         with suppress(EntryUnavailableError):  # The operator's API answers it with a retry.
-            record = create_evaluation_record(request, job_id, model.state, model.archive, now)
+            record = create_evaluation_record(
+                request, job_id, model.state, model.record_reader, now
+            )
             coordinator.propose_record(record)
         host.handle_change()
 

@@ -25,9 +25,9 @@ from fedauc.rounds.roles.helper import Helper
 from fedauc.rounds.roles.replica_roles import ReplicaRoles, _Epoch
 from fedauc.rounds.state.model_state import ModelState
 from fedauc.rounds.worker import subscriptions as subscriptions_module
-from fedauc.rounds.worker.ingest import Ingest
 from fedauc.rounds.worker.promotion_delivery import PromotionDelivery
 from fedauc.rounds.worker.relay import Relay
+from fedauc.rounds.worker.state_machine import WorkerStateMachine
 from fedauc.rounds.worker.subscriptions import Subscriptions
 from fedauc.training.leader import sum_planner
 from testing.deterministic.generation_mutations import GENERATION_MUTATIONS
@@ -143,8 +143,8 @@ def _promote_every_job(original: Any, *arguments: object) -> object:
     return msgspec.structs.replace(original(*arguments), is_promoted=True)
 
 
-def _admit_every_member(original: Any, ingest: Ingest, link: Any) -> object:
-    return original(ingest, link)[0], link.model_name in ingest.models
+def _admit_every_member(original: Any, state_machine: WorkerStateMachine, link: Any) -> object:
+    return original(state_machine, link)[0], link.model_name in state_machine.models
 
 
 def _share_helper_epoch(original: Any, roles: Any, sender_id: int, message: Any) -> None:
@@ -181,7 +181,9 @@ MUTATIONS = {
         "add_accepted_updates",
         lambda original, newest, previous, updates: original(newest, {}, updates),
     ),
-    "model-for-outsider": Mutation("models", Ingest, "_find_membership", _admit_every_member),
+    "model-for-outsider": Mutation(
+        "models", WorkerStateMachine, "_find_membership", _admit_every_member
+    ),
     "shared-helper-epoch": Mutation("models", ReplicaRoles, "handle_request", _share_helper_epoch),
     "trial-before-daily-job": Mutation(
         "models", ModelState, "list_queued_jobs", lambda original, state: list(state.queue.values())

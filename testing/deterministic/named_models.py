@@ -167,7 +167,9 @@ class NamedModelsWorkload(SystemWorkload):
         model = coordinator.get_model(name)
         with suppress(EntryUnavailableError):  # The operator's API answers it with a retry.
             if version := model.state.version:
-                summary = model.archive.summarize_version(*model.archive.read_version(version))
+                summary = model.record_reader.summarize_version(
+                    *model.record_reader.read_version(version)
+                )
                 self._recorders[name].record_version(summary)
             has_result = any(job.state == "finished" for job in model.state.jobs)
             if self._is_submitting or not (has_result or model.state.is_busy()):

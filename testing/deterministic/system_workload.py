@@ -129,8 +129,8 @@ class SystemWorkload:
                 if not uses_real_engine:
                     check_aggregate(record)
         if self._consortium.has_boosting:
-            archive = next(iter(self._hosts.values())).coordinator.get_model().archive
-            check_boosted_versions(entries, archive, self._consortium, self._cluster.counts)
+            reader = next(iter(self._hosts.values())).coordinator.get_model().record_reader
+            check_boosted_versions(entries, reader, self._consortium, self._cluster.counts)
         if any(
             (state.digest, state.jobs) != (models[0].digest, models[0].jobs) for state in models
         ):
@@ -197,12 +197,12 @@ class SystemWorkload:
     def _run_operator_step(self, host: CoordinatorHost) -> None:
         """Take the operator's next step. A slow commit makes it repeat a step, as a retry would."""
         coordinator, consortium = host.coordinator, self._consortium
-        state, archive = coordinator.get_model().state, coordinator.get_model().archive
+        state, reader = coordinator.get_model().state, coordinator.get_model().record_reader
         if not coordinator.is_serving():
             return
         try:
             if state.version:
-                summary = archive.summarize_version(*archive.read_version(state.version))
+                summary = reader.summarize_version(*reader.read_version(state.version))
                 self._recorder.record_version(summary)
         except EntryUnavailableError:
             return

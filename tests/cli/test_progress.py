@@ -16,7 +16,7 @@ def test_stalled_first_round_is_reported_without_a_terminal(monkeypatch, capsys)
     display = progress.JobProgress()
     display.show_progress(stalled)
     assert capsys.readouterr().err == ""
-    monkeypatch.setattr(progress, "FIRST_ROUND_QUIET_SECONDS", -1)
+    monkeypatch.setattr(progress, "FIRST_ROUND_GRACE_SECONDS", -1)
     display.show_progress(stalled)
     assert capsys.readouterr().err == "no quorum; missing: west\n"
 

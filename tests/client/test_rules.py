@@ -26,10 +26,10 @@ from fedauc.client.jobs.submission import read_job_holdout
 from fedauc.client.onnx.graph import IR_VERSION, GraphBuilder
 from fedauc.client.onnx.inputs import add_encoded_inputs
 from fedauc.client.scoring.scorer import Scorer
-from fedauc.client.scoring.used_columns import list_used_columns
 from fedauc.data.features.spec import CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.training.holdout.parts import compute_report_mask
 from fedauc.trees.ensemble import NETWORK_ALONE, encode_ensemble
+from fedauc.trees.used_columns import list_used_columns
 from testing.random_rules import add_random_rules, compute_bins, encode_table
 from tests.client.support import create_basis_model, create_rule_model, draw_table, run_onnx_outputs
 

@@ -147,8 +147,8 @@ class KeyHistory:
                 if response.outcome != "ok":
                     raise RefusedError
             elif self.role == "member":
-                self.system.ingests[0].add_link(link := MemberLink(identity, Mock(), Mock()))
-                self.system.ingests[0].remove_link(link)
+                self.system.workers[0].add_link(link := MemberLink(identity, Mock(), Mock()))
+                self.system.workers[0].remove_link(link)
             else:
                 self.port_filter.admit_connection(Mock(identity=identity))
                 self.port_filter.report_host_keys()

@@ -21,7 +21,7 @@ def models():
     system.start_job(rounds=2)
     system.send_updates()
     system.send_updates()
-    return [system.coordinator.get_model().archive.read_model(version) for version in (1, 2)]
+    return [system.coordinator.get_model().record_reader.read_model(version) for version in (1, 2)]
 
 
 def read_weights(directory):

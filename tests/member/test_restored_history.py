@@ -53,7 +53,8 @@ def test_model_of_a_discarded_history_is_withdrawn_if_the_backup_has_no_promotio
     system.start_job(rounds=1)
     system.send_updates()
     deliver_messages(
-        config.directory, create_message(9, system.coordinator.get_model().archive.read_model(1))
+        config.directory,
+        create_message(9, system.coordinator.get_model().record_reader.read_model(1)),
     )
     content = (config.directory / MODEL_FILE).read_bytes()
 

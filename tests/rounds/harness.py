@@ -31,8 +31,8 @@ from fedauc.rounds.state.records import (
     compute_digest,
     decode_record,
 )
-from fedauc.rounds.worker.ingest import Ingest
 from fedauc.rounds.worker.member_link import MemberLink
+from fedauc.rounds.worker.state_machine import WorkerStateMachine
 from fedauc.training.contract.increments import join_broadcast
 from fedauc.training.contract.masked_payload import Masker
 from fedauc.training.engine import TrainingEngine
@@ -103,19 +103,19 @@ class ManualMember:
 
     def connect(self, worker_index=None):
         self.disconnect()
-        self.ingest = self.system.ingests[self.index % 2 if worker_index is None else worker_index]
+        self.worker = self.system.workers[self.index % 2 if worker_index is None else worker_index]
         self.link = link = MemberLink(
             Identity("member", self.name, self.index + 1, 0),
             lambda message: self.system.queue.append(lambda: self.receive_message(link, message)),
             lambda reason: setattr(self, "close_reason", reason),
             self.model_name,
         )
-        self.ingest.add_link(link)
+        self.worker.add_link(link)
         self.system.run_until_idle()
 
     def disconnect(self):
         if self.link:
-            self.ingest.remove_link(self.link)
+            self.worker.remove_link(self.link)
             self.link = None
             self.session.handle_disconnect(0)
 
@@ -126,11 +126,11 @@ class ManualMember:
         self.helper_link = MemberLink(
             Identity("member", self.name, self.index + 1, 0), send, pytest.fail
         )
-        self.system.peers[1].ingests[0].add_link(self.helper_link)
+        self.system.peers[1].workers[0].add_link(self.helper_link)
         self.system.run_until_idle()
 
     def upload_to_helper(self, message):
-        self.system.peers[1].ingests[0].handle_member_message(self.helper_link, message)
+        self.system.peers[1].workers[0].handle_member_message(self.helper_link, message)
 
     def send(self, message):
         if isinstance(message, HelperUpload):
@@ -139,7 +139,7 @@ class ManualMember:
         if isinstance(message, Update):
             message = self.change_update(message)
             self.updates.append(message)
-        self.ingest.handle_member_message(self.link, message)
+        self.worker.handle_member_message(self.link, message)
 
     def receive_message(self, link, message):
         if link is self.link:
@@ -174,11 +174,13 @@ class Peer:
         self.is_reachable = True
         self.received = []
         report = partial(system.call_soon, self.handle_worker_message)
-        self.ingests = [Ingest(system.engine, report, system.draw_secret) for _ in range(2)]
+        self.workers = [
+            WorkerStateMachine(system.engine, report, system.draw_secret) for _ in range(2)
+        ]
 
         def send(worker_indexes, message):
             for index in worker_indexes:
-                system.call_soon(self.ingests[index].handle_coordinator_message, message)
+                system.call_soon(self.workers[index].handle_coordinator_message, message)
 
         self.roles = ReplicaRoles(system.create_environment(replica_id, 2, send))
 
@@ -229,11 +231,11 @@ class System:
         self.log.term += 1
         self.log.entries[self.log.commit_index :] = [b""]
         self.log.reads = []
-        self.ingests = [self.create_ingest(index) for index in range(2)]
+        self.workers = [self.create_worker(index) for index in range(2)]
 
         def send(worker_indexes, message):
-            for ingest in [self.ingests[index] for index in worker_indexes]:
-                self.queue.append(lambda ingest=ingest: ingest.handle_coordinator_message(message))
+            for worker in [self.workers[index] for index in worker_indexes]:
+                self.queue.append(lambda worker=worker: worker.handle_coordinator_message(message))
 
         environment = self.create_environment(0, 2, send)
         self.coordinator = Coordinator(environment, self.log, checkpoint)
@@ -262,20 +264,20 @@ class System:
             link_observer=LinkObserver(get_handshake_time=lambda: self.handshake_time),
         )
 
-    def create_ingest(self, index):
+    def create_worker(self, index):
         def deliver_message(message):
-            if self.ingests[index] is ingest:
+            if self.workers[index] is worker:
                 self.coordinator.handle_worker_message(index, message)
 
-        ingest = Ingest(
+        worker = WorkerStateMachine(
             self.engine, lambda message: self.queue.append(lambda: deliver_message(message))
         )
-        return ingest
+        return worker
 
     def replace_worker(self, worker_index):
         for member in self.members[worker_index::2]:
             member.disconnect()
-        self.ingests[worker_index] = self.create_ingest(worker_index)
+        self.workers[worker_index] = self.create_worker(worker_index)
         self.coordinator.handle_worker_restart(worker_index)
 
     def run_until_idle(self, seconds=0.0):
@@ -283,8 +285,8 @@ class System:
         while True:
             while self.queue:
                 self.queue.popleft()()
-            for ingest in chain(self.ingests, *(peer.ingests for peer in self.peers.values())):
-                ingest.flush_updates()
+            for worker in chain(self.workers, *(peer.workers for peer in self.peers.values())):
+                worker.flush_updates()
             self.coordinator.advance_state()
             if not (
                 self.queue

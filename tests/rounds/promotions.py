@@ -64,7 +64,7 @@ def review_with_member_aucs(system, monkeypatch, member_aucs, **metrics):
     metrics = msgspec.structs.replace(records[-1].metrics, **metrics)
     record = msgspec.structs.replace(records[-1], metrics=metrics)
     return review_promotion(
-        record, coordinator.get_model().state, coordinator.get_model().archive, []
+        record, coordinator.get_model().state, coordinator.get_model().record_reader, []
     ).promotion
 
 

@@ -111,9 +111,9 @@ def sample_network(model: Generator, rows: Generator, members: np.ndarray) -> Sa
 
 
 def sample_clusters(model: Generator, rows: Generator, members: np.ndarray) -> Sample:
-    """Fraud concentrates around 12 centres in 8 of 32 columns; members' fraud rates differ."""
+    """Fraud concentrates around 12 centers in 8 of 32 columns; members' fraud rates differ."""
     values = draw_correlated(model, rows, members, 32, shift=0.7)
-    distances = [np.square(values[:, :8] - centre).sum(1) for centre in model.normal(size=(12, 8))]
+    distances = [np.square(values[:, :8] - center).sum(1) for center in model.normal(size=(12, 8))]
     channels = draw_categories(rows, len(members), 15)
     log_odds = 7 * np.exp(-np.min(distances, axis=0) / 6) + 0.5 * model.normal(size=15)[channels]
     log_odds += 0.7 * model.normal(size=MAX_MEMBER_COUNT)[members]

@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [One text matcher for ONNX and predict, and `torch.export`](../../decisions/onnx-text-and-modules.md).
 
-- **Found by** an independent upgrade tester. After the upgrade from 0.3.0, `export` refused modules whose graphs 0.3.0 had written
+- **Found by** an independent model tester. After the upgrade from 0.3.0, `export` refused modules whose graphs 0.3.0 had written
   within 1e-6 of `predict`. They called `rows.float()`, and had an `nn.GRU` or an assertion on `rows.shape[1]`.
 - **Cause:** `ForwardPass` strips the underscores from function names, so the casts `Tensor.float`, `.int` and `.bool` count as
   `__float__`, `__int__` and `__bool__`, which read values. The size check's `TracerWarning` then becomes an error.

@@ -1,6 +1,6 @@
 # Closed connections keep their calls
 
-**Found by** an independent tester. The growth began when the call limit became one per connection.
+**Found by** an independent model tester. The growth began when the call limit became one per connection.
 
 **Symptom.** Eight threads submitted tables of 302,000 rows through one `Cluster`, with 10 Mbit/s between the replicas.
 The leader grew to 1,866 and 2,038 MiB, against 285 MiB before the change, and 191 MiB with three threads.

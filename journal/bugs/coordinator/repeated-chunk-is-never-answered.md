@@ -1,6 +1,6 @@
 # A repeated chunk is never answered
 
-**Found by** an independent tester. It began when a repeated chunk started to wait for its first proposal.
+**Found by** an independent model tester. It began when a repeated chunk started to wait for its first proposal.
 
 **Symptom.** Two operators submitted one new table while a third started a job on another table. One of the two got no
 answer for over 50 s. Before the change, both were refused within 5 s.

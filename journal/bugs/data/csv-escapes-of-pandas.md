@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [A CSV file has one reading or a declared dialect](../../decisions/csv-readings.md).
 
-- **Found by:** an independent tester, with `predict` and a member, on `to_csv(doublequote=False, escapechar="\\")`.
+- **Found by:** an independent model tester, with `predict` and a member, on `to_csv(doublequote=False, escapechar="\\")`.
 - **Symptom:** `"Samsung TV, 32\""` and a later `Monitor 27\"` joined 2,001 rows into one. An unquoted `TV 32\"` kept its
   backslash, and 9,781 of 150,000 scores were wrong.
 - **Cause:** the joined lines are one valid row of RFC 4180, and the test for stray quotes split the first line at its quoted

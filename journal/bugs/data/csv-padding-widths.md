@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [A CSV file has one reading or a declared dialect](../../decisions/csv-readings.md).
 
-- **Found by:** an independent tester, with `predict`.
+- **Found by:** an independent model tester, with `predict`.
 - **Symptom:** a padded file with two zeroed blocks lost 8 of 3,000 rows. A file padded to UTF-16 code units was refused for one emoji.
 - **Cause:** any repeated width counted as padding, and two joined cells had the same width. Widths were bytes or characters.
 - **Fix:** a padded cell may not exceed twice the first width that repeats in its column. A width may count UTF-16 code units.

@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent tester of [lineage-digests-reveal-rows.md](lineage-digests-reveal-rows.md).
+- **Found by:** an independent model tester of [lineage-digests-reveal-rows.md](lineage-digests-reveal-rows.md).
 - **Symptom:** six of eight columns were functions of the amount. A member's file gave about 60 rows per class in under a second.
 - **Cause:** a key's probability was the product of those of its columns.
 - **Fix:** columns with a rank correlation above 0.99 form a group, of which only the rarest value counts. The tester's decoder now finds no row in three runs.

@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent split tester. All four are regressions of [the fix for changed IDs](split-moves-with-ids.md), and need an ID that divides equal rows.
+- **Found by:** an independent model tester. All four are regressions of [the fix for changed IDs](split-moves-with-ids.md), and need an ID that divides equal rows.
 - **Tests:** `tests/data/test_frequent_row_shares.py`.
 
 | Symptom | Cause |

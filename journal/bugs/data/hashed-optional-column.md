@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent split tester. A regression of 489690d. 0.3.0 has only the last symptom.
+- **Found by:** an independent model tester. A regression of 489690d. 0.3.0 has only the last symptom.
 - **Symptom:** 200 fraud rows equalled one legitimate row in the required columns. When an optional column was then filled a day late,
   or left the table, the warm start failed. If only one day of 30 was filled, or the required columns were coarse, trained rows were measured.
   Copies of report rows trained from a `reference` table that lacked the optional values.

@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent split tester. A regression of 489690d. 0.3.0 has only the second symptom.
+- **Found by:** an independent model tester. A regression of 489690d. 0.3.0 has only the second symptom.
 - **Symptom:** with an optional or later column, one burst of equal fraud rows reduced a moving window's report from 30,000 to 15,000 rows,
   also after all rows of that day's window had left. A smaller table lost its 0.1% threshold, so a model with AUC 0.848 did not replace one with 0.768.
   After one default job, ten recurring payments in `holdout` and `reference` kept half of every later window out of the report.

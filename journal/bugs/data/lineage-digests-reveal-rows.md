@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent tester of [row-identifiers.md](row-identifiers.md).
+- **Found by:** an independent model tester of [row-identifiers.md](row-identifiers.md).
 - **Symptom:** from a `model.safetensors` alone, a member decoded 64 fraud rows of a table of 8 numeric columns, to three digits. It also
   recovered 256 serial IDs and 256 timestamps, and linked such a pair to a fraud digest. That took under a minute.
 - **Cause:** a key covers the fewest columns that identify a row, so enumeration inverts its 40-bit digest. Key digests are sums, so the

@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent split tester, after [the fix for biased reports](frequent-rows-bias-the-report.md). All four need an ID that divides equal rows.
+- **Found by:** an independent model tester, after [the fix for biased reports](frequent-rows-bias-the-report.md). All four need an ID that divides equal rows.
 - **Tests:** `tests/data/test_frequent_row_shares.py` for the first two, which are fixed. `tests/known_issues/test_missing_id_patterns.py` shows the others.
 - **Fix:** `needs_fraud_ids` was undone, and `expected_count` uses each pattern's own rate.
 - **Cost:** a moving window in which no fraud row has an ID is refused again, as in 0.3.0.

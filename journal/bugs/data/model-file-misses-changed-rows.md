@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent tester of [lineage-digests-reveal-rows.md](lineage-digests-reveal-rows.md), which caused all three.
+- **Found by:** an independent model tester of [lineage-digests-reveal-rows.md](lineage-digests-reveal-rows.md), which caused all three.
 - **Partly undone** by [unchanged-tables-refused.md](unchanged-tables-refused.md): the second fix, and ways 2 and 3 below. The counts here precede that.
 
 | Symptom | Cause | Fix |

@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent tester of [filtered-table.md](filtered-table.md).
+- **Found by:** an independent model tester of [filtered-table.md](filtered-table.md).
 - **Symptom:** with tables of the last two days, 2 of 6 clean daily jobs were not promoted, for a month's running total and for the cosine of the weekday.
 - **Cause:** when a window moves over a periodic column, one end of the range disappears and the other stays. The column alone cannot tell that from a filter.
 - **Fix:** the finding is a fault only if the promoted model's alert rate at some recorded threshold also changes by 5 percentage points.

@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent split tester. A regression of 6e5cabe. 0.3.0 measures trained rows here too.
+- **Found by:** an independent model tester. A regression of 6e5cabe. 0.3.0 measures trained rows here too.
 - **Symptom:** a table sorted by time kept its random IDs, and its only continuous column was recomputed. Its timestamps changed from Db2's format
   to ISO 8601, or a tenth of them were corrected. `evaluate` left out 0 of 9,103 trained rows, and a warm start recorded 0.733 in place of 0.714.
 - **Cause:** `_match_cell_bits` no longer requires row numbers before it discards matching IDs. `_extract_minute` reads no time with dots

@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent split tester. 0.3.0 has it too.
+- **Found by:** an independent model tester. 0.3.0 has it too.
 - **Symptom:** an ignored column was empty or absent in the file of `reference` that overlapped the held-out table.
   613 fraud rows trained in place of 311, and the job was promoted.
 - **Cause:** `read_holdout` compares only the two tables' column names, so it inherits a rule under which a row and its copy have different hashes.

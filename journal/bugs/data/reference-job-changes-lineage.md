@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent split tester.
+- **Found by:** an independent model tester.
 - **Symptom:** with an ignored column, one job with an unrelated `reference` left later jobs a quarter of a moving window for the report.
   After a cold start whose `reference` had copies of held-out rows, `evaluate` and the warm start refused the unchanged table,
   if the copies had no fraud labels yet, or were under 0.5% of the fraud rows of `reference`. 0.3.0 has neither fault.

@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent client tester.
+- **Found by:** an independent model tester.
 - **Symptom:** `reference` overlapped the held-out table, and lacked a column that the job ignored. Its copies of report rows trained:
   2,004 fraud rows in place of 1,000. The job was promoted with a recorded AUC of 0.721, and had 0.711 on new rows.
 - **Cause:** `read_holdout` reads an inherited rule's columns from `reference` as optional, so every hash differs.

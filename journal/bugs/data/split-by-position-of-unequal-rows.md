@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent client tester.
+- **Found by:** an independent model tester.
 - **Symptom:** only `channel` and `hour` were hashed, because the other features were optional, or the first promoted job had ignored them.
   After the window moved by 5%, warm starts recorded AUCs of 0.777 and 0.774. Their parents had 0.757 and 0.753 on new rows.
   On the reversed table, an equally good cold start measured 0.013 to 0.014 below the promoted model. The tables had IDs and timestamps.

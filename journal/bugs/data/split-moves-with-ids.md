@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent split tester.
+- **Found by:** an independent model tester.
 - **Symptom:** the required features were `channel` and `hour`. `evaluate` gave 0.650 on the job's table, and 0.701 on the same rows without `transaction_id`.
   Renamed or renumbered IDs, 14% duplicate rows, or 12% new rows without an ID gave 0.691 to 0.706. A `reference` table without the ID trained on
   all copies of the report rows: the job recorded 0.713, and had 0.667 on new rows. 0.3.0 measures no trained row in these cases.

@@ -2,7 +2,7 @@
 
 > Superseded in whole or in part by [Row identity is declared](../../decisions/declared-row-identity.md).
 
-- **Found by:** an independent tester of [model-file-misses-changed-rows.md](model-file-misses-changed-rows.md), which caused all but the last.
+- **Found by:** an independent model tester of [model-file-misses-changed-rows.md](model-file-misses-changed-rows.md), which caused all but the last.
 
 | Symptom | Cause | Fix |
 |---|---|---|

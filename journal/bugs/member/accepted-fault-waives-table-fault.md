@@ -1,6 +1,6 @@
 # An accepted difference at the members waives a new fault of the table
 
-- **Found by:** an independent client tester.
+- **Found by:** an independent model tester.
 - **Symptom:** three of five members lacked most values of a column, and the operator promoted once. Then the held-out table lost 95% of
   that column. `job check` said that the job would not replace the model, but it was promoted.
 - **Cause:** `review_promotion` gives the members' majority findings and the table's own findings the same keys.

@@ -24,5 +24,5 @@ forever if a gap preceded a cached first index. No fault schedule had such terms
 
 **Cost.** A vote request grows by about 23 bytes for each term since the first `recover`. Every vote request reads the
 indexes of the segments in which those terms begin, unless they are among the 8 cached ones. With one segment of 1,000 entries
-per term, an independent tester measured 0.8 s of CPU time per request for 100 terms, and 2.5 s for 300. Elections took 1.6 to
+per term, an independent model tester measured 0.8 s of CPU time per request for 100 terms, and 2.5 s for 300. Elections took 1.6 to
 3.6 s (under 0.2 s before the fix) and 4.4 to 10.7 s.

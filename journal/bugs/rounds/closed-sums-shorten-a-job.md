@@ -10,7 +10,7 @@ four rounds lost up to 0.010. With three live replicas, nothing was lost.
 `Schedule.record_round` counts that deferred round towards `rounds`, and `describe_margin` ignores `rounds`.
 
 **First fix, and its regression.** A deferred round extended the job by a version. Programs that computed the last version from
-`rounds` then failed, as in every first job with generous ceilings. An independent tester found that.
+`rounds` then failed, as in every first job with generous ceilings. An independent model tester found that.
 
 **Fix.** If the job would have fewer than 8 other rounds, the leader commits a deferred round as `RoundRepeated`, which is no version.
 It keeps the real row counts and the screening state, also across a failover. A new epoch then runs the round again on the same base version.

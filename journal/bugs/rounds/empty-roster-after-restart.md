@@ -10,6 +10,6 @@ the checkpoint was restored, so it was empty, and nothing sent it again.
 **Fix.** Restoring a checkpoint sends the roster again.
 
 **Tests.** `test_workers_get_the_roster_of_a_checkpoint_that_is_restored_after_their_start` in
-tests/rounds/state/test_archive.py fails without the fix.
+tests/rounds/state/test_record_reader.py fails without the fix.
 
 **Cost.** None.

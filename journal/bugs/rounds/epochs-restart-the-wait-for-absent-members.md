@@ -1,6 +1,6 @@
 # Each epoch restarts the wait for an absent member
 
-**Found by** an independent tester. It began with the wait for reconnections.
+**Found by** an independent model tester. It began with the wait for reconnections.
 
 **Symptom.** One member of six was down before the job. Every 4 s, a certificate was revoked, the leader restarted, or the
 followers' workers were killed. The job committed its 20 prompt rounds, and then no waiting round for 36 to 39 s, until the run

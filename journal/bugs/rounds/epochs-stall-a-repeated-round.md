@@ -1,6 +1,6 @@
 # Epochs stall a repeated round
 
-**Found by** an independent tester of the rounds.
+**Found by** an independent model tester of the rounds.
 
 **Symptom.** In a job of 8 rounds, one member's link fell to 2 kB/s, and a round was repeated. With a revocation every 8 s, or a restart of the
 followers' workers every 10 s, no version committed for 60 s, until the run ended. A paused member stalled the round for 34 s.

@@ -1,6 +1,6 @@
 # A member of a closed attempt is reported as missing
 
-**Found by** an independent tester of the rounds.
+**Found by** an independent model tester of the rounds.
 
 **Symptom.** All members answered a job's first round, which was repeated. The leader and two members then stopped, and the job failed.
 Its report said that the two were "missing for the whole job", although the log lists their updates. Without the failover, they were `too_slow`.

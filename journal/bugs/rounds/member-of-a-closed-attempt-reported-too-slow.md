@@ -1,6 +1,6 @@
 # A member of a closed attempt is reported as too slow
 
-**Found by** an independent tester of the rounds.
+**Found by** an independent model tester of the rounds.
 
 **Symptom.** Two members answered a job's first waiting round, whose sum stayed closed, and were then killed.
 The report called them "connected, but too slow for every waiting round".

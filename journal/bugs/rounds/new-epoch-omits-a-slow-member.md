@@ -1,6 +1,6 @@
 # A new epoch omits a slow member
 
-**Found by** an independent tester of the rounds.
+**Found by** an independent model tester of the rounds.
 
 **Symptom.** A member's upload takes 4 s. If the helper is killed early in a waiting round, that round commits without the member,
 and its fraud sum is the other holder's gradient.

@@ -1,6 +1,6 @@
 # A repeated round omits a slow member
 
-**Found by** an independent tester of the rounds.
+**Found by** an independent model tester of the rounds.
 
 **Symptom.** In a job of 8 rounds, the upload of one of two fraud holders began to take 4 s. A prompt round stayed closed, and was
 repeated as a waiting round. That round closed after 6 s without the member, and its fraud sum was the other holder's gradient.

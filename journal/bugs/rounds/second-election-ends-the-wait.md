@@ -1,6 +1,6 @@
 # A second election ends the wait for members
 
-**Found by** an independent tester of the rounds.
+**Found by** an independent model tester of the rounds.
 
 **Symptom.** The replicas restarted twice during one round of a job of 4 rounds. A member with a round trip of 0.6 s reconnected within 3 s.
 It missed one of the three remaining waiting rounds in one run, and all of them in another. After one restart, it missed none.

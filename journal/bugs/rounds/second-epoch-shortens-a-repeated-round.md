@@ -1,6 +1,6 @@
 # A second epoch shortens a repeated round
 
-**Found by** an independent tester of the rounds.
+**Found by** an independent model tester of the rounds.
 
 **Symptom.** A member's upload takes 4 s, and a round is repeated. If an unrelated certificate is revoked or the followers' workers restart
 1 to 3.5 s later, the round commits without the member, and its fraud sum is the other holder's gradient.

@@ -1,6 +1,6 @@
 # The checker accepts false attempts
 
-**Found by** an independent tester of the rounds.
+**Found by** an independent model tester of the rounds.
 
 **Symptom.** The checker accepted a `RoundRepeated` with a false `pool_size`. It also did not check an attempt for two updates of one member,
 for changed weights, or for a closed class.

@@ -68,8 +68,8 @@ def fit_calibration(
     identity = np.eye(len(knots))
     basis = np.array([np.interp(scores, knots, row) for row in identity])
     slopes = np.diff(identity, axis=0) * (scores.std() / np.diff(knots))[:, None]
-    bends = np.diff(slopes, axis=0)
-    penalty = SMOOTHNESS_PENALTY * bends.T @ bends + RIDGE_PENALTY * identity
+    slope_changes = np.diff(slopes, axis=0)
+    penalty = SMOOTHNESS_PENALTY * slope_changes.T @ slope_changes + RIDGE_PENALTY * identity
     prior_log_odds = math.log(positive_count / negative_count)
     # The Hessian is largest at log odds 0, so Newton steps from there do not overshoot.
     ratios = np.full(len(knots), -prior_log_odds)

@@ -15,7 +15,7 @@ from fedauc.rounds.policy.quorum import join_names
 MAX_LISTED_MEMBERS = 10
 LINES_PER_JOB = 10
 ROUNDS_PER_LINE = 5  # For a job whose round count is not known in advance.
-FIRST_ROUND_QUIET_SECONDS = 15  # Until then, members are expected to be reading their files.
+FIRST_ROUND_GRACE_SECONDS = 15  # Until then, members are expected to be reading their files.
 
 
 class JobProgress:
@@ -54,7 +54,7 @@ class JobProgress:
         self._first_update_time = self._first_update_time or time.monotonic()
         if status.waiting_reason and not progress.versions:
             self._bar.update(self._task, description=describe_wait(status))
-            is_overdue = time.monotonic() - self._first_update_time > FIRST_ROUND_QUIET_SECONDS
+            is_overdue = time.monotonic() - self._first_update_time > FIRST_ROUND_GRACE_SECONDS
             if self._bar.disable and (
                 is_overdue or job.last_version > job.start_version or job.state == "queued"
             ):

@@ -20,7 +20,7 @@ from fedauc.replication.contract import archive
 from fedauc.replication.contract.interface import ReplicatedLog
 from fedauc.replication.storage.generation_entries import get_application_data
 from fedauc.replication.storage.offline import open_log_read_only
-from fedauc.rounds.state.archive import Archive
+from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import decode_record
 from fedauc.rounds.state.replicated_state import ClusterState, NotFoundError
 
@@ -66,6 +66,6 @@ def _read_model(
     if version is None and not (version := model_state.promoted_version):
         raise FedaucError("no version is promoted; name one with --version")
     log = cast(ReplicatedLog, SimpleNamespace(read_entry=read_entry))
-    stored = Archive(log, model_state).read_model(version)
+    stored = RecordReader(log, model_state).read_model(version)
     stored = msgspec.structs.replace(stored, feature_spec=create_member_spec(stored.feature_spec))
     return TrainedModel(**msgspec.structs.asdict(stored))

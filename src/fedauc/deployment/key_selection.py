@@ -33,15 +33,10 @@ from fedauc.pki.authority import (
     generate_key,
     read_identity,
 )
-from fedauc.pki.certificates import (
-    AUTHORITY_FILE,
-    CERTIFICATE_FILE,
-    KEY_FILE,
-    read_certificate,
-)
+from fedauc.pki.certificates import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_certificate
+from fedauc.pki.compatibility import REVOCATION_FILE, has_cutoff
 from fedauc.pki.generation_pin import PIN_FILE
 from fedauc.pki.identity import OPERATOR_ROLES, Identity, Role
-from fedauc.pki.legacy_revocations import REVOCATION_FILE, has_cutoff
 
 MAX_REPLACED_TOKEN_COUNT = 1000  # Such a certificate has 20 kB.
 
@@ -171,8 +166,8 @@ class KeySelector:
         directory = key_path.parent
         config_role = "operator" if applicant.role in OPERATOR_ROLES else applicant.role
         # An interrupted command leaves only the key, or an enrolled key without its configuration.
-        is_lone_key = list_files(directory) == [key_path]
-        is_unfinished = (is_lone_key and not key_path.lstat().st_mode & 0o077) or (
+        has_only_key = list_files(directory) == [key_path]
+        is_unfinished = (has_only_key and not key_path.lstat().st_mode & 0o077) or (
             is_own and not (directory / f"{config_role}.toml").exists()
         )
         if applicant.public_key is not None and not key_path.exists():

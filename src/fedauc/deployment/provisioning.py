@@ -54,14 +54,10 @@ from fedauc.pki.authority import (
     generate_key,
     read_identity,
 )
-from fedauc.pki.certificates import (
-    AUTHORITY_FILE,
-    CERTIFICATE_FILE,
-    KEY_FILE,
-)
+from fedauc.pki.certificates import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
+from fedauc.pki.compatibility import copy_serials
 from fedauc.pki.generation_pin import write_pin
 from fedauc.pki.identity import DEFAULT_MODEL, Enrollment, RowCeilings, validate_name
-from fedauc.pki.legacy_revocations import copy_serials
 from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT
 from fedauc.replication.service import bootstrap_log
 

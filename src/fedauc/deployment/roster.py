@@ -16,8 +16,8 @@ from fedauc.errors import FedaucError
 from fedauc.files import write_private_file
 from fedauc.pki.allowlist import NO_KEY, Allowlist, KeyChange, create_key_change, create_revocation
 from fedauc.pki.authority import compute_key_token
+from fedauc.pki.compatibility import read_serials
 from fedauc.pki.identity import Enrollment, Identity, Role
-from fedauc.pki.legacy_revocations import read_serials
 from fedauc.replication.contract.generation import Voter
 
 ROSTER_FILE = "roster.json"

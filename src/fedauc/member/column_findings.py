@@ -142,7 +142,9 @@ def _compare_groups(
         ):
             for (kind, column), shift in shifts.items():
                 fields = profiles[index].values[columns.index(column)]
-                if _is_notable(result := _Result(groups[index], class_index, fields, kind, shift)):
+                if _is_reportable(
+                    result := _Result(groups[index], class_index, fields, kind, shift)
+                ):
                     # Missing values may be permitted, so they must not hide another shift.
                     candidates[index, column, kind == "missing_values"].append(result)
     results = defaultdict(list)
@@ -172,7 +174,7 @@ def _stack_values(summaries: Sequence[PartitionSummary], spec: FeatureSpec) -> V
     return values
 
 
-def _is_notable(result: _Result) -> bool:
+def _is_reportable(result: _Result) -> bool:
     if result.class_index == 1:  # Customer bases differ moderately in most columns.
         return result.shift.is_gross or (result.kind != "distribution" and bool(result.partitions))
     # The table's statistics describe legitimate rows, from which fraud rows may differ widely.
@@ -212,13 +214,13 @@ def _summarize_results(
         ),
     )
     shift = worst.shift
-    alike = [item for item in results if item.shift.direction == shift.direction]
-    row_count = sum(sum_row_counts(item.partitions)[item.class_index] for item in alike)
+    matching = [item for item in results if item.shift.direction == shift.direction]
+    row_count = sum(sum_row_counts(item.partitions)[item.class_index] for item in matching)
     # Only a difference of most rows that lasts until the newest file is evidence about the table.
     is_widespread = (
         bool(worst.partitions)
         and 2 * row_count > sum(sum_row_counts(partitions))
-        and any(partitions[-1] in item.partitions for item in alike)
+        and any(partitions[-1] in item.partitions for item in matching)
     )
     rows = " in fraud rows" if worst.class_index == 0 else ""
     rows = rows if worst.partitions else " in the file's last rows"

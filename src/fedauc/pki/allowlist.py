@@ -19,8 +19,8 @@ from typing import Self
 import msgspec
 from msgspec.structs import replace
 
+from fedauc.pki.compatibility import is_certificate_listed
 from fedauc.pki.identity import Identity, Role
-from fedauc.pki.legacy_revocations import is_certificate_listed
 
 NO_KEY = 0  # The key token of a name before its first change, and after a revocation.
 
@@ -90,7 +90,7 @@ class Allowlist(msgspec.Struct, frozen=True, omit_defaults=True):
     """The keys of members, operators and worker hosts."""
 
     entries: dict[Role, dict[str, KeyEntry]] = {}  # By role and name.
-    revoked_serials: frozenset[int] = frozenset()  # See `legacy_revocations`.
+    revoked_serials: frozenset[int] = frozenset()  # See `compatibility`.
 
     def get_entry(self, role: Role, name: str) -> KeyEntry:
         return self.entries.get(role, {}).get(name) or KeyEntry()

@@ -33,9 +33,9 @@ from fedauc.pki.authority import (
     is_issued_by,
     read_identity,
 )
+from fedauc.pki.compatibility import is_certificate_listed, read_serials
 from fedauc.pki.generation_pin import GenerationPin
 from fedauc.pki.identity import Identity
-from fedauc.pki.legacy_revocations import is_certificate_listed, read_serials
 
 AUTHORITY_FILE = "ca.pem"
 CERTIFICATE_FILE = "certificate.pem"

@@ -30,7 +30,7 @@ class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str  # A replica's name is its decimal id. See `parse_replica_id` for a worker host's.
     serial: int  # Of the certificate; positive and below 2**63.
     expires_at: float  # Unix time.
-    issue_time_ms: int = 0  # Only for a key of 0.4.0. See `fedauc.pki.legacy_revocations`.
+    issue_time_ms: int = 0  # Only for a key of 0.4.0. See `fedauc.pki.compatibility`.
     first_serial: int | None = None  # In a renewal: of the certificate that was renewed first.
     replaced_tokens: tuple[int, ...] = ()  # See `fedauc.pki.allowlist`.
     key_token: int = 0  # A digest of the public key.

@@ -18,8 +18,8 @@ from fedauc.pki.authority import (
     is_issued_by,
     read_identity,
 )
+from fedauc.pki.compatibility import is_certificate_listed
 from fedauc.pki.generation_pin import GenerationPin
-from fedauc.pki.legacy_revocations import is_certificate_listed
 
 # Cannot begin the content that a TLS 1.3 handshake signs with the same key.
 _PREFIX = b"fedauc masking key 1\0"

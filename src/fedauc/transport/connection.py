@@ -1,6 +1,6 @@
 """One authenticated, message-oriented connection: frames over mutual TLS, after an HTTP upgrade.
 
-- Nothing blocks, and no method but `supersede` calls the owner's callbacks before it returns.
+- Nothing blocks, and only `close_as_replaced` calls the owner's callbacks before it returns.
 - Messages pass through a `CreditFlow`, which may divide them into slices. Each slice is a frame.
   A frame that takes its message above `max_message_bytes` is refused from its header.
 - Liveness is measured in received bytes, not frames, so a slow transfer is never silence. The
@@ -143,7 +143,7 @@ class Connection(asyncio.Protocol):
         if self._transport:
             self._transport.abort()
 
-    def supersede(self, reason: str) -> None:
+    def close_as_replaced(self, reason: str) -> None:
         """Abort and call `on_close` now, so that the owner can accept a replacement next."""
         self.abort(reason)
         self._notify_close(reason)

@@ -305,7 +305,7 @@ async def maintain_connection(
     def accept_replacement(connection: Connection) -> None:
         nonlocal current
         if current:
-            current.supersede("the connection stalled, and a new one replaced it")
+            current.close_as_replaced("the connection stalled, and a new one replaced it")
         current = connection
         connection.on_stall_change = changed.set
         connection.closed.add_done_callback(lambda _: changed.set())

@@ -108,8 +108,8 @@ def system():
 
 def test_first_round_uses_the_announced_key_and_both_routes(system):
     announced_key = system.members[0].helper_key
-    for ingest in system.peers[1].ingests:  # The helper applies the enrollment only now.
-        ingest.handle_coordinator_message(create_roster([item.name for item in system.members]))
+    for worker in system.peers[1].workers:  # The helper applies the enrollment only now.
+        worker.handle_coordinator_message(create_roster([item.name for item in system.members]))
     system.start_job(screening=UNSCREENED)
     run_checked_round(system)
     assert system.members[0].helper_key is announced_key

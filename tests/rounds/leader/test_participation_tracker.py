@@ -140,7 +140,7 @@ def test_member_of_a_closed_attempt_is_not_reported_as_missing():
     system.coordinator.abort_job(1, "cancelled", "cancelled")
     system.run_until_idle()
     outcomes = MemberOutcomes(
-        system.coordinator.get_model().archive.read_job(system.get_status().job), 0
+        system.coordinator.get_model().record_reader.read_job(system.get_status().job), 0
     )
     for record_type, add_record in (
         (MembersReported, outcomes.add_reports),

@@ -33,7 +33,9 @@ def system(monkeypatch):
 @pytest.mark.parametrize("allowed_modules", [[], ["other:factory"], [MODULE]])
 def test_new_leader_runs_only_a_listed_module(system, monkeypatch, allowed_modules):
     async def create_engine():
-        return Worker(Mock(spec=ReplicaConfig, allowed_modules=allowed_modules))._ingest._engine
+        return Worker(
+            Mock(spec=ReplicaConfig, allowed_modules=allowed_modules)
+        )._state_machine._engine
 
     monkeypatch.setattr(torch_network, "create_network", factory := Mock(wraps=Network))
     system.engine = asyncio.run(create_engine())
@@ -48,9 +50,9 @@ def test_version_and_plan_keep_their_function_in_another_revision(system, monkey
     def create_member_network():
         return create_model(plan.settings.model, plan.input_width)
 
-    archive = system.coordinator.get_model().archive
+    reader = system.coordinator.get_model().record_reader
     plan = system.engine.create_member_plan(system.list_records(JobStarted)[0].plan, 0)
-    save_model(TrainedModel(**asdict(archive.read_model(1))), tmp_path / "flat")
+    save_model(TrainedModel(**asdict(reader.read_model(1))), tmp_path / "flat")
     model, rows = load_model(tmp_path / "flat"), np.eye(plan.input_width, dtype=np.float32)
     expected = create_member_network().compute_scores(model.get_weights(), rows)
     warm_settings = resolve_warm_start(JobSpec(model=ModelSettings(module=MODULE)), model).model

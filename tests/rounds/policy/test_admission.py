@@ -29,8 +29,8 @@ def test_no_version_after_a_revocation_holds_the_members_update(system, step_cou
     for member in system.members:
         member.send_update()
     for _ in range(step_count):  # Each step advances the round by about one phase.
-        for ingest in system.ingests:
-            ingest.flush_updates()
+        for worker in system.workers:
+            worker.flush_updates()
         while system.queue:
             system.queue.popleft()()
         system.coordinator.advance_state()

@@ -297,7 +297,7 @@ def test_member_that_stops_after_a_closed_attempt_is_reported_as_stopped():
     system.coordinator.abort_job(1, "cancelled", "cancelled")
     system.run_until_idle()
     outcomes = MemberOutcomes(
-        system.coordinator.get_model().archive.read_job(system.get_status().job), 0
+        system.coordinator.get_model().record_reader.read_job(system.get_status().job), 0
     )
     outcomes.add_repetition(system.list_records(RoundRepeated)[0])
     outcomes.add_abort(system.list_records(JobAborted)[0])

@@ -66,20 +66,21 @@ def test_warm_start_on_a_harder_table_must_not_lower_the_members_auc(
 ):
     """A damaged table lowers that AUC during the job, and a new fraud pattern before it."""
     assert run_job(system, warm_start_version=4).auc_difference.low > 0
-    state, archive = system.coordinator.get_model().state, system.coordinator.get_model().archive
+    state, reader = (
+        system.coordinator.get_model().state,
+        system.coordinator.get_model().record_reader,
+    )
     member_aucs = {
-        archive.read_version(version)[0].snapshot.pool_entries: (auc, 1000)
+        reader.read_version(version)[0].snapshot.pool_entries: (auc, 1000)
         for version, auc in ((4, 0.93), (5, first_member_auc), (7, 0.90), (8, 0.90))
     }
     monkeypatch.setattr(
         "fedauc.rounds.policy.member_agreement.estimate_member_auc",
         lambda entries, paired=None: member_aucs[entries],
     )
-    record = archive.read_version(8)[0]
+    record = reader.read_version(8)[0]
     metrics = msgspec.structs.replace(record.metrics, auc=0.7)
-    reviewed = review_promotion(
-        msgspec.structs.replace(record, metrics=metrics), state, archive, []
-    )
+    reviewed = review_promotion(msgspec.structs.replace(record, metrics=metrics), state, reader, [])
     assert reviewed.promotion.is_promoted == is_promoted
 
 
@@ -111,7 +112,7 @@ def test_limit_applies_to_the_members_mean_auc_of_the_last_rounds(
     metrics, coordinator = msgspec.structs.replace(records[-1].metrics, auc=0.7), system.coordinator
     record = msgspec.structs.replace(records[-1], metrics=metrics)
     reviewed = review_promotion(
-        record, coordinator.get_model().state, coordinator.get_model().archive, []
+        record, coordinator.get_model().state, coordinator.get_model().record_reader, []
     )
     assert reviewed.promotion.is_promoted == is_promoted
 
@@ -150,7 +151,7 @@ def test_gain_needs_the_members_that_screening_has_removed(
         "fedauc.rounds.policy.member_agreement._list_final_versions", lambda *_: [record]
     )
     promotion = review_promotion(
-        record, coordinator.get_model().state, coordinator.get_model().archive, []
+        record, coordinator.get_model().state, coordinator.get_model().record_reader, []
     ).promotion
     assert promotion.is_promoted == is_promoted
     assert ("screening removed" in promotion.reason) != is_promoted
@@ -342,9 +343,9 @@ def test_large_holder_that_reports_lost_labels_must_keep_its_share(
 def test_hiding_or_listing_a_column_changes_the_interface(values):
     old, new = (FeatureSpec((CategoricalFeature("shop", ("a",), (value,)),)) for value in values)
     earlier = Mock(feature_spec=old, format_version=RECORD_FORMAT_VERSION)
-    archive = Mock(read_description=lambda job: earlier)
+    reader = Mock(read_description=lambda job: earlier)
     job = Mock(feature_spec=new, baseline=Mock(error=None))
-    assert has_same_interface(job, archive) == (old == new)
+    assert has_same_interface(job, reader) == (old == new)
 
 
 # See journal/bugs/member/accepted-fault-waives-table-fault.md.

@@ -141,8 +141,8 @@ def test_status_names_no_wait_while_the_last_update_is_fetched_for_its_receipt()
     system.run_until_idle(3600)
     for index in (0, 3, 4, 5):
         system.members[index].send_update()
-    for ingest in system.ingests:
-        ingest.flush_updates()
+    for worker in system.workers:
+        worker.flush_updates()
     while system.queue:
         system.queue.popleft()()
     system.coordinator.advance_state()

@@ -5,13 +5,7 @@ import copy
 import pytest
 
 from fedauc.pki.identity import Enrollment, Identity
-from fedauc.protocol.member_messages import (
-    GetSchema,
-    Leadership,
-    Notice,
-    Schema,
-    Subscribe,
-)
+from fedauc.protocol.member_messages import GetSchema, Leadership, Notice, Schema, Subscribe
 from fedauc.protocol.operator_messages import AnnounceJob
 from fedauc.protocol.promoted_model import NO_PROMOTION
 from fedauc.rounds.replica.model_runtime import MAX_TRIAL_ROUND_SECONDS, TRIAL_YIELD_SECONDS
@@ -64,9 +58,9 @@ def dial_model(system, name, model_name, lacks_default_model=False):
     received = []
     identity = Identity("member", name, 99, 0, lacks_default_model=lacks_default_model)
     link = MemberLink(identity, received.append, received.append, model_name)
-    system.ingests[0].add_link(link)
+    system.workers[0].add_link(link)
     for message in GetSchema(), Subscribe(None):
-        system.ingests[0].handle_member_message(link, message)
+        system.workers[0].handle_member_message(link, message)
     system.run_until_idle()
     return received
 
@@ -79,8 +73,8 @@ def test_interleaved_versions_with_equal_numbers_stay_apart(system):
             member.send_update()
         system.run_until_idle()
     for name, job_id, members in ("default", 1, system.members), ("mule", 2, system.mule_members):
-        archive = system.coordinator.get_model(name).archive
-        records = [archive.read_version(version)[0] for version in (3, 1, 2)]
+        reader = system.coordinator.get_model(name).record_reader
+        records = [reader.read_version(version)[0] for version in (3, 1, 2)]
         assert [(item.job_id, item.version, len(item.updates)) for item in records] == [
             (job_id, version, len(members)) for version in (3, 1, 2)
         ]
@@ -125,9 +119,9 @@ def test_member_with_a_discarded_model_learns_that_none_is_promoted(system):
     member, received = system.mule_members[0], []
     member.disconnect()
     link = MemberLink(Identity("member", member.name, 1, 0), received.append, pytest.fail, "mule")
-    system.ingests[0].add_link(link)
+    system.workers[0].add_link(link)
     system.log.has_majority = False
-    system.ingests[0].handle_member_message(link, Subscribe(None, promoted_digest=b"discarded"))
+    system.workers[0].handle_member_message(link, Subscribe(None, promoted_digest=b"discarded"))
     system.run_until_idle()
     assert NO_PROMOTION not in received
     system.log.has_majority = True

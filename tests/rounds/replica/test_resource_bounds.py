@@ -10,8 +10,8 @@ import pytest
 from fedauc.algorithms.model import ModelSettings
 from fedauc.rounds.policy import member_agreement, model_comparison, promotion
 from fedauc.rounds.replica.coordinator import Coordinator
-from fedauc.rounds.state.archive import Archive
-from fedauc.rounds.worker.ingest import Ingest
+from fedauc.rounds.state.record_reader import RecordReader
+from fedauc.rounds.worker.state_machine import WorkerStateMachine
 from fedauc.training.contract.broadcast import decode_broadcast
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.holdout import evaluator
@@ -135,8 +135,8 @@ def test_large_table_is_read_and_scored_in_steps(monkeypatch):
     events = []
     for owner, name in [
         (Coordinator, "advance_state"),
-        (Archive, "read_chunk"),
-        (Ingest, "handle_coordinator_message"),
+        (RecordReader, "read_chunk"),
+        (WorkerStateMachine, "handle_coordinator_message"),
         (evaluator, "decode_part"),
         (evaluator, "compute_precise_scores"),
     ]:

@@ -31,8 +31,8 @@ def system():
     """A job after its first round, in which every round needs every member."""
     system = System(ROW_COUNTS)
     roster = create_roster([*(member.name for member in system.members), "late_bank"])
-    for ingest in system.peers[1].ingests:
-        ingest.handle_coordinator_message(roster)
+    for worker in system.peers[1].workers:
+        worker.handle_coordinator_message(roster)
     for member in system.members:
         member.connect_helper()
         member.session._inherited_id = 0, 0  # As after the job's announcement.
@@ -42,12 +42,12 @@ def system():
 
 
 def upload_to_second_worker(system, name, upload):
-    ingest, link = (
-        system.peers[1].ingests[1],
+    worker, link = (
+        system.peers[1].workers[1],
         MemberLink(Identity("member", name, 99, 0), [].append, pytest.fail),
     )
-    ingest.add_link(link)
-    ingest.handle_member_message(link, upload)
+    worker.add_link(link)
+    worker.handle_member_message(link, upload)
 
 
 def test_each_holder_receives_either_the_values_or_their_key(system):

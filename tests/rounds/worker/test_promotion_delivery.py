@@ -49,7 +49,7 @@ def test_older_promotion_is_not_served_while_the_newest_waits_for_a_repair(syste
 
     messages = collect_promotions(system.members[0])
     with monkeypatch.context() as patch:
-        patch.setattr(system.coordinator.get_model().archive, "read_model", fail_read)
+        patch.setattr(system.coordinator.get_model().record_reader, "read_model", fail_read)
         promote_version(system, 1, "rollback")
         system.members[0].connect()
     system.run_until_idle()

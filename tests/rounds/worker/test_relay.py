@@ -5,7 +5,6 @@ from fedauc.masking.plan import FIRST_HOLDER_INDEX, TERM_DTYPE, Route, encode_pl
 from fedauc.masking.shares import SumShare
 from fedauc.masking.summaries import HEADER_DTYPE
 from fedauc.rounds.messages.worker_messages import (
-    Arrivals,
     ConfirmRead,
     OpenRound,
     PartialSum,
@@ -13,6 +12,7 @@ from fedauc.rounds.messages.worker_messages import (
     RequestRead,
     SumGradients,
     SumScores,
+    UpdateBatch,
 )
 from fedauc.rounds.worker.relay import Relay
 
@@ -32,11 +32,11 @@ def relay(sent):
     return relay
 
 
-def create_arrivals(member_indexes, round_id=ROUND_ID, route=Route.LEADER):
+def create_batch(member_indexes, round_id=ROUND_ID, route=Route.LEADER):
     items = [bytes([index]) for index in member_indexes]
     headers = np.zeros(len(items), HEADER_DTYPE)
     headers["route"] = route
-    return Arrivals(round_id, member_indexes, items, headers.tobytes(), items, b"".join(items))
+    return UpdateBatch(round_id, member_indexes, items, headers.tobytes(), items, b"".join(items))
 
 
 def create_sum_request(member_indexes, route=Route.LEADER):
@@ -50,10 +50,10 @@ def create_partial_sum(value):
 
 
 def test_update_that_two_workers_hold_is_summed_once(relay, sent):
-    relay.handle_worker_message(0, create_arrivals([4], ROUND_ID - 1))
-    relay.handle_worker_message(2, create_arrivals([4]))
-    relay.handle_worker_message(0, create_arrivals([4, 5]))
-    assert relay.pop_messages() == [create_arrivals([4, 4, 5])]
+    relay.handle_worker_message(0, create_batch([4], ROUND_ID - 1))
+    relay.handle_worker_message(2, create_batch([4]))
+    relay.handle_worker_message(0, create_batch([4, 5]))
+    assert relay.pop_messages() == [create_batch([4, 4, 5])]
     relay.handle_coordinator_message(create_sum_request([4, 5]))
     assert sorted((indexes, item.member_indexes) for indexes, item in sent) == [
         ([0], {5}),
@@ -72,8 +72,8 @@ def test_update_that_two_workers_hold_is_summed_once(relay, sent):
 
 @pytest.mark.parametrize(("route", "expected_index"), [(Route.HELPER, 1), (Route.LEADER, 2)])
 def test_sum_uses_the_worker_of_the_route_that_counted(relay, sent, route, expected_index):
-    relay.handle_worker_message(1, create_arrivals([4], route=Route.HELPER))
-    relay.handle_worker_message(2, create_arrivals([4], route=Route.LEADER))
+    relay.handle_worker_message(1, create_batch([4], route=Route.HELPER))
+    relay.handle_worker_message(2, create_batch([4], route=Route.LEADER))
     relay.handle_coordinator_message(create_sum_request([4], route))
     assert [indexes for indexes, _ in sent] == [[expected_index]]
 

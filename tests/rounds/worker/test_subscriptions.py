@@ -167,17 +167,17 @@ def test_unsolicited_messages_are_limited(system):
 
 def test_deposed_leader_does_not_answer_an_accepted_update_with_malformed():
     system, old_messages = System(), []
-    member, old_ingest = system.members[1], system.ingests[0]
-    for ingest in system.peers[1].ingests:
-        ingest.handle_coordinator_message(create_roster([item.name for item in system.members]))
+    member, old_worker = system.members[1], system.workers[0]
+    for worker in system.peers[1].workers:
+        worker.handle_coordinator_message(create_roster([item.name for item in system.members]))
     member.connect_helper()
     system.start_job(rounds=3)
     model = member.session.model
     old_link = MemberLink(
         Identity("member", member.name, member.index + 1, 0), old_messages.append, pytest.fail
     )
-    old_ingest.add_link(old_link)
-    old_ingest.handle_member_message(old_link, Subscribe(model.position))
+    old_worker.add_link(old_link)
+    old_worker.handle_member_message(old_link, Subscribe(model.position))
 
     system.restart()
     for item in system.members:
@@ -187,8 +187,8 @@ def test_deposed_leader_does_not_answer_an_accepted_update_with_malformed():
         member.compute_update(), model.version, model.gradient_norms
     )
     update = Update(1, model.version, payload, key)
-    old_ingest.handle_member_message(old_link, replace(update, helper_key=b""))
-    old_ingest.flush_updates()
+    old_worker.handle_member_message(old_link, replace(update, helper_key=b""))
+    old_worker.flush_updates()
     member.send(HelperUpload(model.version, upload, key))
     member.send(update)
     system.send_updates([0, 2, 3, 4, 5])
@@ -213,8 +213,8 @@ def test_malformed_payload_is_not_accepted_in_the_next_epoch():
     system = System([(50, 200), (5, 200), *[(50, 200)] * 4])
     member, other_indexes = system.members[1], [0, 2, 3, 4, 5]
     roster = create_roster([item.name for item in system.members])
-    for ingest in system.peers[1].ingests:
-        ingest.handle_coordinator_message(roster)
+    for worker in system.peers[1].workers:
+        worker.handle_coordinator_message(roster)
     member.connect_helper()
     system.start_job(rounds=30)
 

@@ -65,8 +65,8 @@ def recorded_job():
             for member in system.members[1:]:
                 member.connect()
         system.send_updates()
-    archive = system.coordinator.get_model().archive
-    models = {version: archive.read_model(version) for version in range(1, LAST_VERSION + 1)}
+    reader = system.coordinator.get_model().record_reader
+    models = {version: reader.read_model(version) for version in range(1, LAST_VERSION + 1)}
     return History(events, system.log.entries, payloads), models
 
 

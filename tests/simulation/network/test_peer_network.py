@@ -31,7 +31,7 @@ async def test_proxy_delays_bytes_and_withholds_them_during_a_partition():
             writer.write(b"withheld\n")
             with pytest.raises(TimeoutError):
                 await asyncio.wait_for(reader.readline(), 0.2)
-            network.heal([replica_id])
+            network.end_partition([replica_id])
             assert await reader.readline() == b"withheld\n"
         writer.close()
 
@@ -47,6 +47,6 @@ def test_links_carry_bytes_while_the_simulator_runs_no_event_loop():
         accepted.sendall(b"x")
         with pytest.raises(TimeoutError):
             client.recv(1)
-        network.heal([1])
+        network.end_partition([1])
         client.settimeout(60)
         assert client.recv(1) == b"x"

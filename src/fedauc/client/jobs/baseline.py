@@ -11,13 +11,9 @@ from threadpoolctl import threadpool_limits
 from fedauc.algorithms.comparison import ClassScores, ClusterIds
 from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.thresholds import has_alert_threshold
-from fedauc.client.jobs.holdout_checks import (
-    list_column_findings,
-    list_score_findings,
-)
+from fedauc.client.jobs.holdout_checks import list_column_findings, list_score_findings
 from fedauc.client.model_file import ModelFileError, TrainedModel
 from fedauc.client.scoring.scorer import Scorer
-from fedauc.client.scoring.used_columns import list_used_columns
 from fedauc.data.encoding.rows import Holdout
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import FeatureSpec, normalize_column_name
@@ -30,6 +26,7 @@ from fedauc.protocol.operator_messages import Baseline
 from fedauc.rounds.state.records import compute_digest
 from fedauc.training.holdout.chunks import MAX_CHUNK_BYTES, Indexes
 from fedauc.training.holdout.parts import compute_report_mask
+from fedauc.trees.used_columns import list_used_columns
 
 BLOCK_ROW_COUNT = 1 << 14
 

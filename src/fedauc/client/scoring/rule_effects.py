@@ -12,11 +12,11 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.client.scoring.used_columns import find_column_features
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.trees.bin_table import BinTable
 from fedauc.trees.ensemble import Ensemble
 from fedauc.trees.kernels import ALL_BITS, BLOCK_NODE_COUNT, ONE, compile_loop
+from fedauc.trees.used_columns import find_column_features
 
 
 class RuleEffects:

@@ -6,7 +6,6 @@ from functools import lru_cache
 
 import msgspec
 
-from fedauc.client.scoring.used_columns import list_used_columns
 from fedauc.coordinator.api.boosting_outcome import BoostingTracker
 from fedauc.coordinator.api.job_margin import describe_margin
 from fedauc.protocol.data_report import MAX_FINDING_COUNT
@@ -14,7 +13,7 @@ from fedauc.protocol.job_report import JobReport, MemberOutcome
 from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES, Job
 from fedauc.rounds.policy.member_outcomes import MemberOutcomes
 from fedauc.rounds.replica.coordinator import Coordinator
-from fedauc.rounds.state.archive import Archive
+from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import (
     JobAborted,
     MembersReported,
@@ -23,6 +22,7 @@ from fedauc.rounds.state.records import (
     VersionRecord,
 )
 from fedauc.trees.ensemble import decode_ensemble
+from fedauc.trees.used_columns import list_used_columns
 
 CACHED_JOB_COUNT = 16
 MAX_OUTCOME_BYTES = MAX_CONTROL_MESSAGE_BYTES // 2  # Of all members together.
@@ -31,11 +31,11 @@ MAX_OUTCOME_BYTES = MAX_CONTROL_MESSAGE_BYTES // 2  # Of all members together.
 class _JobReader:
     """What the job's log entries up to `index` say."""
 
-    def __init__(self, archive: Archive, job_id: int, start_index: int) -> None:
+    def __init__(self, record_reader: RecordReader, job_id: int, start_index: int) -> None:
         """A queued job gets another reader when it starts."""
-        job = archive.get_job(job_id)
-        self._archive, self.index = archive, start_index
-        self.description = archive.read_description(job)
+        job = record_reader.get_job(job_id)
+        self._record_reader, self.index = record_reader, start_index
+        self.description = record_reader.read_description(job)
         self.outcomes = MemberOutcomes(self.description, job.start_version)
         self.boosting = BoostingTracker()
         self.reference_fraud_row_count = 0
@@ -43,7 +43,7 @@ class _JobReader:
         self.report: asyncio.Future[JobReport] | None = None  # The newest `create_report`.
 
     def read_next_entry(self) -> None:
-        record = self._archive.read_record(self.index + 1)
+        record = self._record_reader.read_record(self.index + 1)
         self.index += 1
         owner = record.attempt if isinstance(record, RoundRepeated) else record
         if getattr(owner, "job_id", None) != self.description.job_id:
@@ -101,8 +101,8 @@ class JobReports:
         """Called during a job, this leaves little to read when it ends."""
         while True:
             job = self._state.get_job(job_id)
-            archive = self._coordinator.get_model(job.model_name).archive
-            reader = self._get_reader(archive, job_id, job.start_index)
+            record_reader = self._coordinator.get_model(job.model_name).record_reader
+            reader = self._get_reader(record_reader, job_id, job.start_index)
             if reader.report and not reader.report.done():
                 await asyncio.wait([reader.report])  # A thread is using the reader.
             elif reader.index < job.last_index:

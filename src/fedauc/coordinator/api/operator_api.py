@@ -185,7 +185,9 @@ class OperatorApi:
                 return await self._submissions.submit_evaluation(request, operator)
             case api.GetEvaluation(job_id):
                 job = state.get_job(job_id)
-                return self._coordinator.get_model(job.model_name).archive.read_evaluation(job)
+                return self._coordinator.get_model(job.model_name).record_reader.read_evaluation(
+                    job
+                )
             case api.CancelJob(job_id, reason):
                 await self.leader_log.wait_for_pending_changes()
                 self.leader_log.check_read_index(request)
@@ -201,8 +203,8 @@ class OperatorApi:
                 return await self._get_progress(request)
             case api.GetModel(version, model_name):
                 newest_version = state.get_model(model_name).version
-                archive = self._coordinator.get_model(model_name).archive
-                return archive.read_model(newest_version if version is None else version)
+                reader = self._coordinator.get_model(model_name).record_reader
+                return reader.read_model(newest_version if version is None else version)
             case api.GetJobReport(job_id):
                 return await self._reports.get_report(job_id)
             case api.GetPromotedVersion():
@@ -245,7 +247,7 @@ class OperatorApi:
         """Return the replaced version, or 0 if an earlier copy of `request` has replaced it."""
         model = self._coordinator.get_model(request.model_name)
         state, version, attempt_id = model.state, request.version, request.attempt_id
-        if model.archive.find_version(version)[0] > request.read_index:
+        if model.record_reader.find_version(version)[0] > request.read_index:
             raise StaleRequestError(f"version {version} is newer than the request")
         if any(item.attempt_id == attempt_id for item in state.manual_promotions):
             return 0

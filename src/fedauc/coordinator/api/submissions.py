@@ -159,7 +159,9 @@ class Submissions:
                 return job
         require_members(model.state)
         job_id = self._state.next_job_id
-        record = create_evaluation_record(request, job_id, model.state, model.archive, time.time())
+        record = create_evaluation_record(
+            request, job_id, model.state, model.record_reader, time.time()
+        )
         await self._leader_log.commit_change(request, record, operator)
         return self._state.get_job(job_id)
 
@@ -175,7 +177,7 @@ class Submissions:
         self, request: api.SubmitJob, state: ModelState
     ) -> asyncio.Task[Snapshot]:
         """Compute the initial snapshot in a thread, while the report rows are still uploaded."""
-        archive = self._coordinator.get_model(state.name).archive
+        reader = self._coordinator.get_model(state.name).record_reader
         submissions, digests = self._models[state.name], request.list_reference_digests()
 
         def has_chunk(digest: bytes) -> bool:
@@ -190,10 +192,10 @@ class Submissions:
             chunks = {digest: data for digest, (_, data) in submissions.proposed_chunks.items()}
             indexes = {d: state.chunk_indexes[d] for d in digests if d not in chunks}
             for digest, index in indexes.items():
-                chunks[digest] = archive.read_chunk(index)
+                chunks[digest] = reader.read_chunk(index)
                 await asyncio.sleep(0)  # The reference rows can have hundreds of megabytes.
             return await asyncio.to_thread(
-                read_snapshot_inputs(request, state, archive, self._engine, chunks)
+                read_snapshot_inputs(request, state, reader, self._engine, chunks)
             )
 
         plan = create_plan(request, state, request.probe_rows)

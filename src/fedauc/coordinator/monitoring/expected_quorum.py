@@ -80,7 +80,7 @@ class ExpectedQuorum:
     def _create_quorum(self, job: Job) -> Quorum:
         """Each member is expected to declare what it did last, or else its ceilings."""
         model = self._coordinator.get_model(job.model_name)
-        state, record = model.state, model.archive.read_job(job)
+        state, record = model.state, model.record_reader.read_job(job)
         ceilings, usual_counts = record.plan.row_ceilings, state.usual_row_counts
         quorum = Quorum(record.spec, ceilings, record.members, usual_counts)
         names = record.members.keys() & state.list_active_members().keys()

@@ -9,17 +9,17 @@ from collections.abc import Callable
 
 from fedauc.rounds.messages.role_messages import NoisyProducts
 from fedauc.rounds.messages.worker_messages import (
-    Arrivals,
     MemberReport,
     Presence,
     Refusal,
     RequestRead,
+    UpdateBatch,
     WorkerMessage,
 )
 
 BATCH_INTERVAL_SECONDS = 0.008
 
-_BatchedMessage = Arrivals | NoisyProducts | Refusal | Presence | MemberReport | RequestRead
+_BatchedMessage = UpdateBatch | NoisyProducts | Refusal | Presence | MemberReport | RequestRead
 
 
 class MessageBatcher:

@@ -1,4 +1,4 @@
-"""A worker process: it serves its share of the member connections through an `Ingest`.
+"""A worker process: it serves its share of the member connections through a `WorkerStateMachine`.
 
 All workers of a replica listen on the member port, and the kernel spreads connections over them.
 A worker keeps nothing that it could not get again, and exits when its replica does.
@@ -32,9 +32,9 @@ from fedauc.protocol.member_messages import (
 )
 from fedauc.replication.contract.generation import INITIAL_DIGEST, Generation
 from fedauc.rounds.messages.worker_messages import CoordinatorMessage, SetRoster, WorkerMessage
-from fedauc.rounds.worker.ingest import Ingest
 from fedauc.rounds.worker.member_link import MemberLink, ProtocolError
-from fedauc.rounds.worker.model_ingest import ModelIngest
+from fedauc.rounds.worker.model_worker import ModelWorker
+from fedauc.rounds.worker.state_machine import WorkerStateMachine
 from fedauc.timeouts import TIMEOUTS
 from fedauc.training.engine import TrainingEngine
 from fedauc.transport.endpoints import Connection, Limits, RefusedError, serve
@@ -45,7 +45,7 @@ logger = logging.getLogger(__name__)
 
 FLUSH_DELAY_SECONDS = 0.012
 REVOKED_SERVER_REASON = "the certificate of this server is revoked"
-# `Ingest` limits messages per model. The rate here bounds pings and repeated subscriptions.
+# The state machine limits messages per model. This rate bounds pings and repeated subscriptions.
 MEMBER_LIMITS = Limits(
     max_message_bytes=MAX_UPDATE_BYTES,
     max_buffered_bytes=MAX_UPDATE_BYTES,
@@ -69,8 +69,10 @@ class Worker:
         self._config, self._generation = config, generation
         self._channel = Channel(self._handle_frames, on_close=lambda: os._exit(0))
         modules = config.allowed_modules if isinstance(config, ReplicaConfig) else []
-        self._tasks = WorkerTasks(self._send_message, lambda name: self._ingest.get_model(name))
-        self._ingest = Ingest(
+        self._tasks = WorkerTasks(
+            self._send_message, lambda name: self._state_machine.get_model(name)
+        )
+        self._state_machine = WorkerStateMachine(
             TrainingEngine(modules), self._send_message, start_task=self._tasks.start_task
         )
         self._loop = asyncio.get_running_loop()
@@ -147,7 +149,7 @@ class Worker:
             identity, send_message, connection.close, parse_model_path(connection.path)
         )
         try:
-            self._ingest.add_link(link)
+            self._state_machine.add_link(link)
         except ProtocolError as error:
             raise RefusedError(str(error)) from error
 
@@ -155,12 +157,12 @@ class Worker:
             if isinstance(message := decode_member_message(data), RequestRenewal):
                 self._report_contact(connection, request=message.request)
                 return
-            self._ingest.handle_member_message(link, message)
+            self._state_machine.handle_member_message(link, message)
             self._schedule_flush()
 
         def handle_close(reason: str) -> None:
             del self._connections[connection]
-            self._ingest.remove_link(link)
+            self._state_machine.remove_link(link)
 
         self._connections[connection] = identity.name
         self._report_contact(connection)
@@ -173,9 +175,9 @@ class Worker:
                 self._deliver_renewals(message.certificates)
                 continue
             try:
-                self._ingest.handle_coordinator_message(message)
+                self._state_machine.handle_coordinator_message(message)
             except Exception as error:
-                _report_failure(self._ingest.get_model(message.model_name), error)
+                _report_failure(self._state_machine.get_model(message.model_name), error)
             if isinstance(message, SetRoster):
                 self._set_roster(message)
         self._schedule_flush()
@@ -189,7 +191,7 @@ class Worker:
         self._member_indexes = {name: index for index, name in enumerate(message.names)}
 
     def _schedule_flush(self) -> None:
-        if self._ingest.is_flush_due():
+        if self._state_machine.is_flush_due():
             self._flush_updates()
         elif self._flush_timer is None:
             self._flush_timer = self._loop.call_later(FLUSH_DELAY_SECONDS, self._flush_updates)
@@ -198,14 +200,14 @@ class Worker:
         if self._flush_timer:
             self._flush_timer.cancel()
             self._flush_timer = None
-        for model in self._ingest.models.values():
+        for model in self._state_machine.models.values():
             try:
                 model.flush_updates()
             except Exception as error:
                 _report_failure(model, error)
 
 
-def _report_failure(model: ModelIngest, error: Exception) -> None:
+def _report_failure(model: ModelWorker, error: Exception) -> None:
     """Fail the job, because a restarted worker would meet the same error."""
     logger.exception("job %d failed", model.job_id)
     model.fail_job(describe_error(error))

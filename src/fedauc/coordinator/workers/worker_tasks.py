@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from fedauc.errors import describe_error
 from fedauc.rounds.messages.worker_messages import Failure, WorkerMessage
-from fedauc.rounds.worker.model_ingest import ModelIngest
+from fedauc.rounds.worker.model_worker import ModelWorker
 from fedauc.timeouts import TIMEOUTS
 
 logger = logging.getLogger(__name__)
@@ -17,7 +17,7 @@ logger = logging.getLogger(__name__)
 
 class WorkerTasks:
     def __init__(
-        self, send: Callable[[WorkerMessage], None], get_model: Callable[[str], ModelIngest]
+        self, send: Callable[[WorkerMessage], None], get_model: Callable[[str], ModelWorker]
     ) -> None:
         self._send, self._get_model = send, get_model
         self._loop = asyncio.get_running_loop()

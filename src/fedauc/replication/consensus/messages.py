@@ -19,7 +19,7 @@ class _Body(msgspec.Struct, array_like=True, tag=True):
     pass
 
 
-class Notice(_Body):
+class TermNotice(_Body, tag="Notice"):
     """Tells the sender of an outdated message the current term and crash vector."""
 
 
@@ -103,7 +103,7 @@ class RepairResponse(_Body):
 
 Vote = VoteRequest | VoteResponse
 Body = (
-    Notice
+    TermNotice
     | GenerationNotice
     | VoteRequest
     | VoteResponse

@@ -290,8 +290,8 @@ class ConsensusNode:
         return self.follower
 
     def _send_notice(self, peer_id: int, outdated_message: Message) -> None:
-        if not isinstance(outdated_message.body, messages.Notice):
-            self.state.send(peer_id, messages.Notice())
+        if not isinstance(outdated_message.body, messages.TermNotice):
+            self.state.send(peer_id, messages.TermNotice())
 
     def _is_message_superseded(self, peer_id: int, message: Message) -> bool:
         metadata = self.state.metadata

@@ -33,8 +33,8 @@ class Repair:
         self._store = state.store
         self._retry_time = 0.0
         self._source_ids = list(state.peer_ids)  # The one that last sent a copy comes first.
-        self._unasked_ids: list[int] = []  # For the current batch.
-        self._asked_ids: list[int] = []  # Most recently.
+        self._unqueried_ids: list[int] = []  # For the current batch.
+        self._queried_ids: list[int] = []  # Most recently.
         self._is_batch_large = False
         self._probe: RepairRequest | None = None
         self._probe_time = 0.0
@@ -50,22 +50,22 @@ class Repair:
             if self._is_batch_large and state.now >= self._probe_time:
                 self._send_probe()
             return
-        if not (is_batch_open and self._unasked_ids):
+        if not (is_batch_open and self._unqueried_ids):
             self._start_batch()
-        peer_count = 1 if self._is_batch_large else len(self._unasked_ids)
-        self._asked_ids = self._unasked_ids[:peer_count]
-        del self._unasked_ids[:peer_count]
+        peer_count = 1 if self._is_batch_large else len(self._unqueried_ids)
+        self._queried_ids = self._unqueried_ids[:peer_count]
+        del self._unqueried_ids[:peer_count]
         self._retry_time = state.now + (
             TIMEOUTS.max_busy_seconds if self._is_batch_large else state.election_timeout_seconds
         )
         self._probe, self._probe_time = None, state.now + state.election_timeout_seconds
         for request in filter(self._is_open, self._answers):
-            for peer_id in self._asked_ids:
+            for peer_id in self._queried_ids:
                 state.send(peer_id, request)
 
     def handle_progress(self, peer_id: int) -> None:
         """Bytes have arrived from the peer, which may be a requested copy or precede one."""
-        is_awaited = peer_id not in self._unasked_ids and not self._has_answered(peer_id)
+        is_awaited = peer_id not in self._unqueried_ids and not self._has_answered(peer_id)
         if self._is_batch_large and is_awaited:
             self._retry_time = self._state.now + TIMEOUTS.max_busy_seconds
 
@@ -74,7 +74,7 @@ class Repair:
 
     def handle_response(self, peer_id: int, message: Message, response: RepairResponse) -> None:
         store, request = self._store, response.request
-        if request == self._probe and peer_id in self._asked_ids:
+        if request == self._probe and peer_id in self._queried_ids:
             self._retry_time = self._state.now
             self.send_requests()
         if not self._is_open(request):
@@ -89,7 +89,7 @@ class Repair:
             have_all_answered = len(self._answers[request]) == len(self._source_ids)
             if request.part == "header" and have_all_answered:
                 self._accept_last_candidate(request.index)
-            if self._unasked_ids and all(map(self._has_answered, self._asked_ids)):
+            if self._unqueried_ids and all(map(self._has_answered, self._queried_ids)):
                 self._retry_time = self._state.now
 
     def find_uncommitted_index(self) -> int | None:
@@ -138,14 +138,14 @@ class Repair:
             if byte_count >= _MAX_BATCH_BYTES:
                 break
         self._is_batch_large = byte_count > _MAX_BROADCAST_BYTES
-        self._unasked_ids = list(self._source_ids)
+        self._unqueried_ids = list(self._source_ids)
 
     def _send_probe(self) -> None:
         state = self._state
         request = next(item for item in self._answers if item.part == "data")
         self._probe = msgspec.structs.replace(request, part="header")
         self._probe_time = state.now + state.election_timeout_seconds
-        for peer_id in self._asked_ids:
+        for peer_id in self._queried_ids:
             state.send(peer_id, self._probe)
 
     def _has_answered(self, peer_id: int) -> bool:

@@ -16,8 +16,8 @@ from fedauc.rounds.leader.sum_round import SumContext, SumRound
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.messages.role_messages import RoleResult
 from fedauc.rounds.messages.worker_messages import OpenRound, RoundMessage, SetHelperKey
-from fedauc.rounds.state.archive import Archive
 from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import UpdateRecord
 
 
@@ -31,13 +31,13 @@ class EpochLeader(ABC):
         self,
         environment: Environment,
         state: ModelState,
-        archive: Archive,
+        reader: RecordReader,
         epochs: Epochs,
         stage_updates: Callable[[list[UpdateRecord]], None],
     ) -> None:
         self._environment, self._epochs = environment, epochs
         self._state = state  # The only source of the job and of its chain of versions.
-        self._job = job = archive.read_job(state.jobs[-1])
+        self._job = job = reader.read_job(state.jobs[-1])
         self._names = names = {index: name for name, index in job.members.items()}
         self.participation = ParticipationTracker(environment, state, job)
         self._context = SumContext(environment, epochs, self.participation, names, stage_updates)

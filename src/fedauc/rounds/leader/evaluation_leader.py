@@ -37,8 +37,8 @@ from fedauc.rounds.leader.sum_round import SumRound
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.messages.role_messages import OpenWithheld, RoleResult, WithheldShare
 from fedauc.rounds.policy.quorum import CLASS_NAMES, join_names
-from fedauc.rounds.state.archive import Archive
 from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import EvaluationCommitted, Masking, Record, UpdateRecord
 from fedauc.training.contract.interface import OpenedSum, TrainingError
 
@@ -108,27 +108,25 @@ class EvaluationLeader(EpochLeader):
         self,
         environment: Environment,
         state: ModelState,
-        archive: Archive,
+        reader: RecordReader,
         epochs: Epochs,
         round_ids: Iterator[int],
         propose_record: Callable[[Record], int],
         refinement: Refinement | None,
         start_refinement: Callable[[Refinement], None],
     ) -> None:
-        super().__init__(environment, state, archive, epochs, stage_updates=lambda _: None)
+        super().__init__(environment, state, reader, epochs, stage_updates=lambda _: None)
         self._propose_record, self._start_refinement = propose_record, start_refinement
         task = msgspec.msgpack.decode(self._job.snapshot.broadcast, type=EvaluationTask)
         self._layout = task.layout
         self._refinement = refinement
         version, finished = self._layout.settings.version, state.list_finished_evaluations()
         repeated = [item for item in finished if item.evaluated_version == version]
-        self._same_version = list(
-            map(archive.read_evaluation, repeated[-MAX_COMPARED_EVALUATIONS:])
-        )
+        self._same_version = list(map(reader.read_evaluation, repeated[-MAX_COMPARED_EVALUATIONS:]))
         if refinement:
             self._layout = refinement.layout
             self._same_version.append(refinement.coarse_record.result)
-        self._previous = archive.read_evaluation(finished[-1]) if finished else None
+        self._previous = reader.read_evaluation(finished[-1]) if finished else None
         self.participation.open_round(is_waiting_round=True, previous_findings=[])
         self._round = SumRound(self._context, next(round_ids))
         self._sum: CountSum | None = None

@@ -9,8 +9,8 @@ from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import SubmitEvaluation
 from fedauc.protocol.promoted_model import encode_stored_model
 from fedauc.protocol.stored_model import create_member_spec
-from fedauc.rounds.state.archive import Archive
 from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import JobDescription, JobQueued, JobStarted
 from fedauc.training.contract.interface import Snapshot, TrainingPlan
 
@@ -21,11 +21,15 @@ DEADLINE_SECONDS = 900.0
 
 
 def create_evaluation_record(
-    request: SubmitEvaluation, job_id: int, state: ModelState, archive: Archive, wall_time: float
+    request: SubmitEvaluation,
+    job_id: int,
+    state: ModelState,
+    reader: RecordReader,
+    wall_time: float,
 ) -> JobQueued:
     """Raises `NotFoundError` unless the version exists."""
-    model = archive.read_model(request.settings.version)
-    trained = archive.read_description(archive.find_job(model.version)).settings
+    model = reader.read_model(request.settings.version)
+    trained = reader.read_description(reader.find_job(model.version)).settings
     spec = JobSpec(
         name="evaluation",
         model_name=state.name,
@@ -57,10 +61,10 @@ def create_evaluation_record(
 
 
 def start_evaluation(
-    queued: JobQueued, state: ModelState, archive: Archive, wall_time: float
+    queued: JobQueued, state: ModelState, reader: RecordReader, wall_time: float
 ) -> JobStarted:
     assert queued.evaluation is not None
-    model = replace(archive.read_model(queued.evaluation.version), feature_spec=queued.feature_spec)
+    model = replace(reader.read_model(queued.evaluation.version), feature_spec=queued.feature_spec)
     task = EvaluationTask(
         create_layout(queued.evaluation, model.metrics), encode_stored_model(model)
     )
@@ -71,7 +75,7 @@ def start_evaluation(
         start_version=state.version,
         row_ceilings=complete_ceilings(ceilings),
         probe_rows=b"",
-        trained_job_ids=_list_trained_job_ids(state, archive, model.version),
+        trained_job_ids=_list_trained_job_ids(state, reader, model.version),
     )
     snapshot = Snapshot(
         weights=b"",
@@ -94,10 +98,10 @@ def start_evaluation(
     return JobStarted(**fields, plan=plan, snapshot=snapshot, chunk_indexes={}, chunk_digests=[])
 
 
-def _list_trained_job_ids(state: ModelState, archive: Archive, version: int) -> list[int]:
+def _list_trained_job_ids(state: ModelState, reader: RecordReader, version: int) -> list[int]:
     """A member of the version's job may have trained in it, unless its newest update is older."""
-    job, job_ids = archive.find_job(version), [0] * len(state.roster)
-    for index in archive.read_description(job).members.values():
+    job, job_ids = reader.find_job(version), [0] * len(state.roster)
+    for index in reader.read_description(job).members.values():
         if update := state.accepted.get(index):
             job_ids[index] = (
                 update.job_id if update.base_version < job.start_version else job.job_id

@@ -27,8 +27,8 @@ from fedauc.rounds.leader.training_driver import BaseVersion, TrainingDriver
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.messages.role_messages import RoleResult
 from fedauc.rounds.messages.worker_messages import Propose, RoundMessage
-from fedauc.rounds.state.archive import Archive
 from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import Record, RoundRepeated, UpdateRecord, VersionCommitted
 from fedauc.screening.interface import Finding
 from fedauc.training.contract.interface import Snapshot
@@ -43,22 +43,22 @@ class JobLeader(EpochLeader):
         self,
         environment: Environment,
         state: ModelState,
-        archive: Archive,
+        reader: RecordReader,
         epochs: Epochs,
         round_ids: Iterator[int],
         propose_record: Callable[[Record], int],
         stage_updates: Callable[[list[UpdateRecord]], None],
         prepare_review: Callable[[VersionCommitted], Callable[[], VersionCommitted]],
     ) -> None:
-        super().__init__(environment, state, archive, epochs, stage_updates)
+        super().__init__(environment, state, reader, epochs, stage_updates)
         self._round_ids, job = round_ids, self._job
         self._propose_record, self._prepare_review = propose_record, prepare_review
-        snapshot = archive.read_snapshot(
+        snapshot = reader.read_snapshot(
             state.job_state.repetition_index or state.job_state.snapshot_index
         )
         base = BaseVersion(state.version, snapshot, dict(state.job_state.pool_indexes))
 
-        self._driver: JobDriver = TrainingDriver(environment, archive, job, base, round_ids)
+        self._driver: JobDriver = TrainingDriver(environment, reader, job, base, round_ids)
         self._members = EpochMembers(len(job.plan.row_ceilings))
         self._preparation: Steps[None] | None = None
         self._prepared: tuple[SumRequest, MaskedSum] | None = None  # The newest round.

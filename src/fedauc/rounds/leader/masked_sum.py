@@ -24,13 +24,13 @@ from fedauc.rounds.messages.role_messages import (
     ScreenGroups,
     StartRound,
 )
-from fedauc.rounds.messages.worker_messages import Arrivals, SumScores
+from fedauc.rounds.messages.worker_messages import SumScores, UpdateBatch
 from fedauc.rounds.state.records import Masking, UpdateRecord
 from fedauc.training.contract.interface import OpenedSum
 
 
 class MaskedSum:
-    """Call `add_arrivals` and `request_screening`, then `open_sum` once `is_openable`."""
+    """Call `add_updates` and `request_screening`, then `open_sum` once `is_openable`."""
 
     def __init__(
         self,
@@ -53,7 +53,7 @@ class MaskedSum:
         )
         epochs.send_request(epochs.helper_id, message)
 
-    def add_arrivals(self, batches: Sequence[tuple[int, Arrivals]]) -> None:
+    def add_updates(self, batches: Sequence[tuple[int, UpdateBatch]]) -> None:
         """Take each member's first update on each route. `batches` has worker indexes."""
         messages = [message for _, message in batches]
         senders = np.fromiter(chain(*(item.member_indexes for item in messages)), np.int64)

@@ -19,8 +19,8 @@ from fedauc.rounds.leader.driver import Steps, run_task
 from fedauc.rounds.leader.evaluation_submission import start_evaluation
 from fedauc.rounds.messages import worker_messages
 from fedauc.rounds.messages.environment import Environment
-from fedauc.rounds.state.archive import Archive
 from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import JobAborted, JobQueued, JobStarted, Record
 from fedauc.training.contract.imputation import list_optional_inputs
 from fedauc.training.contract.interface import Engine, Snapshot, TrainingPlan
@@ -78,8 +78,8 @@ def require_members(state: ModelState) -> None:
 
 def create_announcement(
     request: AnnounceJob, job_id: int, state: ModelState
-) -> worker_messages.AnnounceJob:
-    return worker_messages.AnnounceJob(
+) -> worker_messages.JobAnnouncement:
+    return worker_messages.JobAnnouncement(
         job_id,
         request.attempt_id,
         request.spec.name,
@@ -117,18 +117,18 @@ def create_plan(
 def read_snapshot_inputs(
     request: SubmitJob,
     state: ModelState,
-    archive: Archive,
+    reader: RecordReader,
     engine: Engine,
     proposed_chunks: Mapping[bytes, bytes],
 ) -> Callable[[], Snapshot]:
     """Return the computation of the initial snapshot, which may run in another thread."""
     spec, plan = request.spec, create_plan(request, state, request.probe_rows)
     assert spec.warm_start_version != "latest", "the client resolves warm_start_version"
-    parent = archive.read_model(spec.warm_start_version) if spec.warm_start_version else None
+    parent = reader.read_model(spec.warm_start_version) if spec.warm_start_version else None
     if parent and parent.model_settings != spec.model:
         raise SubmissionError(f"warm_start_version={parent.version} has another [model] table")
     chunks = [
-        proposed_chunks.get(digest) or archive.read_chunk(state.chunk_indexes[digest])
+        proposed_chunks.get(digest) or reader.read_chunk(state.chunk_indexes[digest])
         for digest in request.list_reference_digests()
     ]
 
@@ -198,12 +198,12 @@ class QueuedStart:
     """Computes the record that starts a queued job, with the members and version of today."""
 
     def __init__(
-        self, environment: Environment, state: ModelState, archive: Archive, job: Job
+        self, environment: Environment, state: ModelState, reader: RecordReader, job: Job
     ) -> None:
         self.job_id = job.job_id
         self.record: Record | None = None
-        self._environment, self._state, self._archive = environment, state, archive
-        self._steps = self._compute_record(archive.read_queued_job(job))
+        self._environment, self._state, self._reader = environment, state, reader
+        self._steps = self._compute_record(reader.read_queued_job(job))
 
     def advance_state(self) -> float:
         """Return when to call this next at the latest, or once a task has finished."""
@@ -219,23 +219,23 @@ class QueuedStart:
             return math.inf
 
     def _compute_record(self, queued: JobQueued) -> Steps[None]:
-        environment, state, archive = self._environment, self._state, self._archive
+        environment, state, reader = self._environment, self._state, self._reader
         require_members(state)
         if queued.evaluation:
-            self.record = start_evaluation(queued, state, archive, environment.get_wall_time())
+            self.record = start_evaluation(queued, state, reader, environment.get_wall_time())
             return
         request = SubmitJob(
             spec=replace(msgspec.convert(queued.settings, JobSpec), model=queued.model_settings),
-            probe_rows=archive.read_chunk(queued.probe_index)
+            probe_rows=reader.read_chunk(queued.probe_index)
             if queued.probe_index
             else queued.probe_rows,
             report_chunk_count=queued.report_chunk_count,
             **{name: getattr(queued, name) for name in _COPIED_FIELDS},
         )
         digests, indexes = request.list_reference_digests(), queued.chunk_indexes
-        chunks = yield from archive.read_chunks(indexes[digest] for digest in digests)
+        chunks = yield from reader.read_chunks(indexes[digest] for digest in digests)
         task = read_snapshot_inputs(
-            request, state, archive, environment.engine, dict(zip(digests, chunks, strict=True))
+            request, state, reader, environment.engine, dict(zip(digests, chunks, strict=True))
         )
         snapshot = yield from run_task(environment, task)
         wall_time = environment.get_wall_time()

@@ -13,7 +13,6 @@ from fedauc.rounds.leader.masked_sum import MaskedSum
 from fedauc.rounds.leader.participation_tracker import ParticipationTracker
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.messages.worker_messages import (
-    Arrivals,
     OpenRound,
     PartialSum,
     Refusal,
@@ -21,6 +20,7 @@ from fedauc.rounds.messages.worker_messages import (
     RequestUploads,
     RoundMessage,
     SumGradients,
+    UpdateBatch,
 )
 from fedauc.rounds.state.records import Masking, UpdateRecord
 from fedauc.training.contract.interface import OpenedSum
@@ -53,7 +53,7 @@ class SumRound:
         self.timer = PhaseTimer(context.environment)
         self._context, self._environment, self._round_id = context, context.environment, round_id
         self._upload_deadline = math.inf
-        self._arrivals: list[tuple[int, Arrivals]] = []  # Not yet added.
+        self._batches: list[tuple[int, UpdateBatch]] = []  # Not yet added.
         self._partial_sums: list[SumShare] = []
 
     def handle_message(self, worker_index: int, message: RoundMessage) -> None:
@@ -66,8 +66,8 @@ class SumRound:
         if message.round_id != self._round_id:
             return
         match message:
-            case Arrivals() if self.is_collecting:
-                self._arrivals.append((worker_index, message))
+            case UpdateBatch() if self.is_collecting:
+                self._batches.append((worker_index, message))
             case Refusal(reason=str(reason)):
                 participation.refusals[message.member_index] = reason
             case PartialSum():
@@ -133,9 +133,9 @@ class SumRound:
     def _check_updates(self, masked_sum: MaskedSum) -> None:
         participation, aggregator = self._context.participation, masked_sum.aggregator
         upload_deadline = self._environment.get_monotonic_time() + UPLOAD_SILENCE_SECONDS
-        if self._arrivals:
-            masked_sum.add_arrivals(self._arrivals)
-            self._arrivals = []
+        if self._batches:
+            masked_sum.add_updates(self._batches)
+            self._batches = []
             self._upload_deadline = min(self._upload_deadline, upload_deadline)
         passed, failed = aggregator.check_updates()
         if member_indexes := passed.tolist() + failed.tolist():

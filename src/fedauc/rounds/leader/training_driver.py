@@ -34,7 +34,7 @@ from fedauc.rounds.policy.model_comparison import (
     has_same_interface,
     list_promotion_chunks,
 )
-from fedauc.rounds.state.archive import Archive
+from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import JobStarted
 from fedauc.training.contract.increments import Increments, group_increments
 from fedauc.training.contract.interface import (
@@ -62,12 +62,12 @@ class TrainingDriver:
     def __init__(
         self,
         environment: Environment,
-        archive: Archive,
+        reader: RecordReader,
         job: JobStarted,
         base: BaseVersion,
         request_ids: Iterator[int],
     ) -> None:
-        self._environment, self._archive, self._job = environment, archive, job
+        self._environment, self._reader, self._job = environment, reader, job
         self._base, self._request_ids = base, request_ids
         self._snapshot = base.snapshot  # The newest.
         self._results: dict[int, dict[int, bytes]] = {}  # By open request ID, then by worker index.
@@ -84,14 +84,14 @@ class TrainingDriver:
             self._results[message.round_id][worker_index] = message.data
 
     def load_state(self) -> Steps[None]:
-        environment, job, archive, base = self._environment, self._job, self._archive, self._base
-        if increments := archive.read_increments(base.version, base.snapshot):
+        environment, job, reader, base = self._environment, self._job, self._reader, self._base
+        if increments := reader.read_increments(base.version, base.snapshot):
             self._request_scores(b"", increments)  # The workers catch up during the first round.
         pool = {
-            version: archive.read_snapshot(index).pool_entries
+            version: reader.read_snapshot(index).pool_entries
             for version, index in base.pool_indexes.items()
         }
-        chunks = yield from archive.read_chunks(
+        chunks = yield from reader.read_chunks(
             (job.chunk_indexes[digest] for digest in job.chunk_digests),
             lambda chunk: get_chunk_part(chunk) != Part.REPORT,
         )
@@ -160,9 +160,9 @@ class TrainingDriver:
     def _decide_promotion(
         self, snapshot: Snapshot, shard_scores: list[bytes], auc: float
     ) -> Steps[Promotion]:
-        job, archive, digests = self._job, self._archive, list_promotion_chunks(self._job)
-        chunks = yield from archive.read_chunks(job.chunk_indexes[digest] for digest in digests)
-        stored = dict(zip(digests, chunks, strict=True)), has_same_interface(job, archive)
+        job, reader, digests = self._job, self._reader, list_promotion_chunks(self._job)
+        chunks = yield from reader.read_chunks(job.chunk_indexes[digest] for digest in digests)
+        stored = dict(zip(digests, chunks, strict=True)), has_same_interface(job, reader)
         task = partial(decide_promotion, job, *stored, snapshot, shard_scores, auc)
         return (yield from run_task(self._environment, task))
 

@@ -16,7 +16,7 @@ EpochId = tuple[int, int]  # The leader's term, and a number that ascends within
 
 
 class RoutedMessage(msgspec.Struct, tag=True, frozen=True, array_like=True, kw_only=True):
-    model_name: str = DEFAULT_MODEL  # A model's `Environment` or `ModelIngest` sets it.
+    model_name: str = DEFAULT_MODEL  # A model's `Environment` or `ModelWorker` sets it.
 
 
 class Message(RoutedMessage, frozen=True):

@@ -1,4 +1,4 @@
-"""Messages between a replica's `Coordinator` and the `Ingest` of each of its workers.
+"""Messages between a replica's `Coordinator` and the `WorkerStateMachine` of each of its workers.
 
 Each channel is reliable and ordered. A `round_id` is never reused by a replica process, so a
 message that belongs to an abandoned round is recognized and dropped.
@@ -34,7 +34,7 @@ class SetWorkerHosts(Message, frozen=True):
     hosts: list[WorkerHost]
 
 
-class AnnounceJob(Message, frozen=True):
+class JobAnnouncement(Message, frozen=True):
     """Describes a job that is being submitted, and may never start."""
 
     job_id: int
@@ -46,7 +46,7 @@ class AnnounceJob(Message, frozen=True):
     members: dict[str, int]
 
 
-class LoadJob(AnnounceJob, frozen=True):
+class LoadJob(JobAnnouncement, frozen=True):
     """Replaces the model's job. A local worker then gets its held-out shard as `AddChunks`."""
 
 
@@ -188,7 +188,7 @@ class RoundMessage(Message, frozen=True):
     round_id: int
 
 
-class Arrivals(RoundMessage, frozen=True):
+class UpdateBatch(RoundMessage, frozen=True):
     """Each field has one entry per update, so that two messages merge by concatenation."""
 
     member_indexes: list[int]
@@ -224,7 +224,7 @@ class ReferenceResult(RoundMessage, frozen=True):
 CoordinatorMessage = (
     SetRoster
     | SetWorkerHosts
-    | AnnounceJob
+    | JobAnnouncement
     | LoadJob
     | AddChunks
     | SetTerm
@@ -252,7 +252,7 @@ WorkerMessage = (
     | NewKey
     | RequestRead
     | Failure
-    | Arrivals
+    | UpdateBatch
     | Refusal
     | HelperResult
     | PartialSum

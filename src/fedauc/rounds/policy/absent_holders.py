@@ -4,9 +4,9 @@ from collections.abc import Mapping
 
 from fedauc.protocol.data_report import LABEL_RATE, DataReport
 from fedauc.rounds.policy.quorum import DEPLETED_SHARE
-from fedauc.rounds.state.archive import Archive
 from fedauc.rounds.state.member_evidence import LARGE_HOLDER_SHARE, compute_fraud_shares
 from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import JobStarted, VersionCommitted
 
 # Absent members of similar size together delay a promotion by at most this many held-out tables.
@@ -33,12 +33,12 @@ def find_absent_holders(
     job: JobStarted,
     reports: Mapping[str, DataReport],
     state: ModelState,
-    archive: Archive,
+    reader: RecordReader,
 ) -> dict[str, tuple[float, float]]:
     """Return the earlier and current share of each large holder that has lost too much of it."""
     if not state.promoted_version:
         return {}
-    promoted_job, members = archive.find_job(state.promoted_version), state.list_active_members()
+    promoted_job, members = reader.find_job(state.promoted_version), state.list_active_members()
     updates = [*state.accepted.values(), *record.updates]
     start_version = max(job.plan.start_version, record.version - 2 * MAX_ABSENT_ROUND_COUNT)
     shares = compute_fraud_shares(updates, job.row_ceilings, start_version, record.version)

@@ -10,8 +10,8 @@ from fedauc.masking.plan import MIN_GROUP_ROWS
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.policy.model_comparison import MAX_AUC_LOSS
 from fedauc.rounds.policy.scored_version import list_scored_versions
-from fedauc.rounds.state.archive import Archive
 from fedauc.rounds.state.member_evidence import compute_kept_share, estimate_member_auc
+from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import JobStarted, VersionCommitted
 
 MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the members' rows.
@@ -20,17 +20,19 @@ NOISY_ROUND_COUNT = 2
 MIN_KEPT_WEIGHT_SHARE = 0.75  # Of the fraud class after screening, to confirm a gain.
 
 
-def check_member_auc(record: VersionCommitted, job: JobStarted, archive: Archive) -> Iterator[str]:
+def check_member_auc(
+    record: VersionCommitted, job: JobStarted, reader: RecordReader
+) -> Iterator[str]:
     """Members' shared scores measure the parent of a version without the table's labels."""
-    if not _measure_parent(record, job, archive):
+    if not _measure_parent(record, job, reader):
         return
-    if not (versions := list_scored_versions(record, archive)):
+    if not (versions := list_scored_versions(record, reader)):
         if job.spec.min_sum_rows >= MIN_GROUP_ROWS:  # A smaller class never shares scores.
             yield "the job's last rounds lack the members' scores of a class"
         return
     scored = versions[0]
     estimate = estimate_member_auc(scored.snapshot.pool_entries)
-    if estimate and (parent := _measure_parent(scored, job, archive)):
+    if estimate and (parent := _measure_parent(scored, job, reader)):
         auc, separation = parent
         if _bound_separation(*estimate, 1) < MIN_SEPARATION_SHARE * separation:
             yield (
@@ -40,30 +42,30 @@ def check_member_auc(record: VersionCommitted, job: JobStarted, archive: Archive
 
 
 def _measure_parent(
-    record: VersionCommitted, job: JobStarted, archive: Archive
+    record: VersionCommitted, job: JobStarted, reader: RecordReader
 ) -> tuple[float, float] | None:
     """Return the held-out AUC and least separation of the previous round, if that is positive."""
     if record.version - 1 == job.plan.start_version:
         return None
-    metrics = archive.read_version(record.version - 1)[0].metrics
+    metrics = reader.read_version(record.version - 1)[0].metrics
     separation = _bound_separation(metrics.auc, sum(metrics.positive_histogram), -1)
     return (metrics.auc, separation) if separation > 0 else None
 
 
 def check_recorded_aucs(
-    record: VersionCommitted, promotion: Promotion, archive: Archive
+    record: VersionCommitted, promotion: Promotion, reader: RecordReader
 ) -> Iterator[str]:
     """A wrong column moves both models' AUCs on the table, but lowers only the new one at members.
 
     A damaged column lowers them on the table, and one that leaks the label raises them.
     """
     version, difference = promotion.baseline_version, promotion.auc_difference
-    if not (difference and (earlier := find_differing_baseline(record, archive))):
+    if not (difference and (earlier := find_differing_baseline(record, reader))):
         return
-    job = archive.get_job(record.job_id)
-    old_versions, new_versions = (_list_final_versions(item, archive) for item in (earlier, record))
+    job = reader.get_job(record.job_id)
+    old_versions, new_versions = (_list_final_versions(item, reader) for item in (earlier, record))
     first_version = job.start_version + 1
-    first = archive.read_version(first_version)[0] if first_version < record.version else record
+    first = reader.read_version(first_version)[0] if first_version < record.version else record
     assert isinstance(first, VersionCommitted)
     if record.metrics.auc > earlier.metrics.auc:
         yield from _check_kept_weight(first, new_versions)
@@ -97,21 +99,23 @@ def _check_kept_weight(first: VersionCommitted, versions: list[VersionCommitted]
         )
 
 
-def find_differing_baseline(record: VersionCommitted, archive: Archive) -> VersionCommitted | None:
+def find_differing_baseline(
+    record: VersionCommitted, reader: RecordReader
+) -> VersionCommitted | None:
     """Return the version that `record` would replace, if its recorded AUC clearly differs."""
     promotion = record.promotion
     if not (promotion and promotion.is_promoted and promotion.baseline_version):
         return None
-    earlier = archive.read_version(promotion.baseline_version)[0]
+    earlier = reader.read_version(promotion.baseline_version)[0]
     is_different = abs(earlier.metrics.auc - record.metrics.auc) > MAX_AUC_LOSS
     return earlier if is_different and isinstance(earlier, VersionCommitted) else None
 
 
-def _list_final_versions(record: VersionCommitted, archive: Archive) -> list[VersionCommitted]:
+def _list_final_versions(record: VersionCommitted, reader: RecordReader) -> list[VersionCommitted]:
     """Return the scored versions in the second half of the job up to `record`."""
-    round_count = record.version - archive.get_job(record.job_id).start_version
+    round_count = record.version - reader.get_job(record.job_id).start_version
     count = min(math.ceil(round_count / 2), max(round_count - NOISY_ROUND_COUNT, 1))
-    return list_scored_versions(record, archive)[:count] or [record]
+    return list_scored_versions(record, reader)[:count] or [record]
 
 
 def _compare_member_aucs(

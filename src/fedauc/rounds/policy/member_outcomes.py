@@ -55,7 +55,6 @@ class MemberOutcomes:
         }
         self._weight_sums = np.zeros((len(job.row_ceilings), 2))
         self._first_version = self._last_waiting_version = start_version + 1
-        self._version_count = 0
         self._is_waiting_round = False
         self._kept_version = start_version
         self._overdue_members: set[str] | None = None  # Set if the job was aborted.
@@ -70,7 +69,6 @@ class MemberOutcomes:
 
     def add_version(self, record: VersionRecord) -> None:
         version, snapshot = record.version, record.snapshot
-        self._version_count += 1
         if self._is_waiting_round:
             self._last_waiting_version = version
         self._is_waiting_round = snapshot.is_waiting_round

@@ -15,7 +15,7 @@ from fedauc.algorithms.thresholds import (
 )
 from fedauc.data.features.spec import CategoricalFeature, FeatureSpec
 from fedauc.protocol.operator_messages import Promotion
-from fedauc.rounds.state.archive import Archive
+from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import FIRST_NATIVE_FORMAT_VERSION, JobStarted
 from fedauc.training.contract.interface import Snapshot
 from fedauc.training.holdout.evaluator import collect_report_scores
@@ -124,11 +124,11 @@ def is_difference_acceptable(difference: Estimate) -> bool:
     return difference.value >= -(AUC_TOLERANCE if difference.high < 0 else MAX_AUC_LOSS)
 
 
-def has_same_interface(job: JobStarted, archive: Archive) -> bool:
+def has_same_interface(job: JobStarted, reader: RecordReader) -> bool:
     """Equal scores are still a new model if it needs fewer columns, hides others, or is newer."""
     if job.baseline is None or job.baseline.error:
         return False
-    earlier = archive.read_description(archive.find_job(job.baseline.version))
+    earlier = reader.read_description(reader.find_job(job.baseline.version))
     old, new = earlier.feature_spec, job.feature_spec
     return (
         earlier.format_version >= FIRST_NATIVE_FORMAT_VERSION

@@ -27,7 +27,6 @@ from fedauc.rounds.policy.member_agreement import (
 )
 from fedauc.rounds.policy.model_comparison import OPTIONAL_COLUMN, is_difference_acceptable
 from fedauc.rounds.policy.scored_version import SCORED_VERSION_COUNT
-from fedauc.rounds.state.archive import Archive, ArchiveCopy
 from fedauc.rounds.state.member_evidence import (
     FindingKey,
     count_affected_rows,
@@ -35,6 +34,7 @@ from fedauc.rounds.state.member_evidence import (
     list_majority_findings,
 )
 from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.record_reader import CopiedRecordReader, RecordReader
 from fedauc.rounds.state.records import JobStarted, MembersReported, Record, VersionCommitted
 
 MIN_AUC = 0.55
@@ -43,18 +43,18 @@ MAX_LISTED_OBJECTIONS = 3
 
 
 def prepare_review(
-    record: VersionCommitted, state: ModelState, archive: Archive, proposals: list[Record]
+    record: VersionCommitted, state: ModelState, reader: RecordReader, proposals: list[Record]
 ) -> Callable[[], VersionCommitted]:
     """Read what `review_promotion` needs, and return its call, which may run in another thread."""
 
     def list_versions(last_version: int) -> range:
-        first_version = archive.find_job(last_version).start_version + 1
+        first_version = reader.find_job(last_version).start_version + 1
         return range(first_version, last_version + 1)[-SCORED_VERSION_COUNT:]
 
     job, versions = state.jobs[-1], set()
     if job.last_version > job.start_version:
         versions = {job.start_version + 1, *list_versions(job.last_version)}
-    if earlier := find_differing_baseline(record, archive):
+    if earlier := find_differing_baseline(record, reader):
         versions.update(list_versions(earlier.version))
     elif record.promotion and record.promotion.is_promoted and record.promotion.baseline_version:
         versions.add(record.promotion.baseline_version)
@@ -64,31 +64,31 @@ def prepare_review(
         and record.promotion
         and record.promotion.unneeded_columns is not msgspec.UNSET
     ):
-        indexes.append(archive.find_job(state.promoted_version).start_index)
-    copy = ArchiveCopy(archive, indexes, versions)
+        indexes.append(reader.find_job(state.promoted_version).start_index)
+    copy = CopiedRecordReader(reader, indexes, versions)
     return lambda: review_promotion(record, copy.state, copy, proposals)
 
 
 def review_promotion(
-    record: VersionCommitted, state: ModelState, archive: Archive, proposals: Iterable[Record]
+    record: VersionCommitted, state: ModelState, reader: RecordReader, proposals: Iterable[Record]
 ) -> VersionCommitted:
     """Add the objections to the comparison in `record`. `proposals` are not yet in `state`."""
     if (promotion := record.promotion) is None:
         return record
-    job = archive.read_job(state.jobs[-1])
+    job = reader.read_job(state.jobs[-1])
     reports = {
         name: report
-        for item in [*map(archive.read_record, state.job_state.report_indexes), *proposals]
+        for item in [*map(reader.read_record, state.job_state.report_indexes), *proposals]
         if isinstance(item, MembersReported) and item.job_id == job.job_id
         for name, report in item.reports.items()
     }
     member_faults = _find_majority_faults(reports.values(), state)
-    earlier = archive.find_job(state.promoted_version).promotion if state.promoted_version else None
+    earlier = reader.find_job(state.promoted_version).promotion if state.promoted_version else None
     # An operator who promoted a job despite a column's fault has accepted it while it lasts.
     accepted_keys = earlier.column_faults if earlier else []
-    accepted_columns = _list_accepted_columns(promotion, state, archive)
+    accepted_columns = _list_accepted_columns(promotion, state, reader)
     optional_keys = [key for key in promotion.column_faults if key[0] == OPTIONAL_COLUMN]
-    absent_shares = find_absent_holders(record, job, reports, state, archive)
+    absent_shares = find_absent_holders(record, job, reports, state, reader)
     objections = [
         *([] if job.spec.promote else ["the job has promote = false"]),
         # Rules 1 and 3.
@@ -96,15 +96,15 @@ def review_promotion(
         *_describe_dependence([key[1] for key in optional_keys if key[1] not in accepted_columns]),
         *([] if record.metrics.auc >= MIN_AUC else [f"the held-out AUC is below {MIN_AUC}"]),
         # Rule 2, beside `promotion.is_promoted`.
-        *_check_accumulated_loss(promotion, job, archive),
+        *_check_accumulated_loss(promotion, job, reader),
         # Rule 4. fedauc 0.3 stored the key of an accepted fault without its prefix.
         *(
             f"held-out table: {fault.text}"
             for key, fault in member_faults.items()
             if key not in accepted_keys and get_finding_key(fault) not in accepted_keys
         ),
-        *check_member_auc(record, job, archive),
-        *check_recorded_aucs(record, promotion, archive),
+        *check_member_auc(record, job, reader),
+        *check_recorded_aucs(record, promotion, reader),
         # Rule 5.
         *(describe_lost_share(name, *shares) for name, shares in absent_shares.items()),
     ]
@@ -140,14 +140,16 @@ def _find_majority_faults(
     }
 
 
-def _list_accepted_columns(promotion: Promotion, state: ModelState, archive: Archive) -> set[str]:
+def _list_accepted_columns(
+    promotion: Promotion, state: ModelState, reader: RecordReader
+) -> set[str]:
     """Return the optional columns that the promoted model or a predecessor was measured to need."""
     if not state.promoted_version or promotion.unneeded_columns is msgspec.UNSET:
         return set()
-    earlier = archive.find_job(state.promoted_version)
+    earlier = reader.find_job(state.promoted_version)
     if earlier.promotion is None or earlier.promotion.unneeded_columns is msgspec.UNSET:
         return set()
-    spec = archive.read_description(earlier).feature_spec
+    spec = reader.read_description(earlier).feature_spec
     return set(spec.optional_columns).difference(earlier.promotion.unneeded_columns)
 
 
@@ -160,7 +162,7 @@ def _describe_dependence(columns: list[str]) -> Iterator[str]:
 
 
 def _check_accumulated_loss(
-    promotion: Promotion, job: JobStarted, archive: Archive
+    promotion: Promotion, job: JobStarted, reader: RecordReader
 ) -> Iterator[str]:
     """The tolerated losses of successive jobs on one held-out table must not add up."""
     version, difference = promotion.baseline_version, promotion.auc_difference
@@ -168,7 +170,7 @@ def _check_accumulated_loss(
         if not is_difference_acceptable(difference):
             yield f"since version {version}, the AUC on this table fell by {-difference.value:.4f}"
             return
-        earlier = archive.find_job(version)
+        earlier = reader.find_job(version)
         step = earlier.promotion and earlier.promotion.auc_difference
         is_same_table = earlier.table_digests.get("holdout") == job.table_digests.get("holdout")
         # Only an operator promotes another version than a job's last, which starts a new chain.

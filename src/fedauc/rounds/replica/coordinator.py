@@ -29,7 +29,7 @@ from fedauc.rounds.policy.admission import Admission
 from fedauc.rounds.replica.model_runtime import AbortState, ModelRuntime
 from fedauc.rounds.replica.worker_directory import WorkerDirectory
 from fedauc.rounds.roles.replica_roles import ReplicaRoles
-from fedauc.rounds.state.archive import TableErasedError
+from fedauc.rounds.state.record_reader import TableErasedError
 from fedauc.rounds.state.records import (
     AllowlistRecord,
     DecodedRecord,

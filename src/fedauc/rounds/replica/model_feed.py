@@ -21,8 +21,8 @@ from fedauc.rounds.messages.worker_messages import (
     StageUpdates,
 )
 from fedauc.rounds.replica.worker_directory import WorkerDirectory, WorkerModel
-from fedauc.rounds.state.archive import MAX_READ_BYTES, Archive
 from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.record_reader import MAX_READ_BYTES, RecordReader
 from fedauc.rounds.state.records import (
     DecodedRecord,
     EvaluationCommitted,
@@ -41,12 +41,12 @@ class ModelFeed:
         self,
         environment: Environment,
         state: ModelState,
-        archive: Archive,
+        reader: RecordReader,
         directory: WorkerDirectory,
     ) -> None:
         self.election_count = 0  # In the log, since the newest version or start of a job.
         self.declines: dict[str, Decline | None] = {}  # From each member's newest `Presence`.
-        self._environment, self._state, self._archive = environment, state, archive
+        self._environment, self._state, self._reader = environment, state, reader
         self._directory = directory
         # The updates accepted since the last `Publish`, or None if no `Publish` is due.
         self._unpublished: list[UpdateRecord] | None = None
@@ -104,7 +104,7 @@ class ModelFeed:
             while worker.unsent_batches and self._state.get_running_job():
                 if byte_count >= MAX_READ_BYTES:
                     return False
-                chunks = list(map(self._archive.read_chunk, worker.unsent_batches[0]))
+                chunks = list(map(self._reader.read_chunk, worker.unsent_batches[0]))
                 self._environment.send([index], AddChunks(chunks))
                 byte_count += sum(map(len, chunks))
                 del worker.unsent_batches[0]
@@ -142,10 +142,10 @@ class ModelFeed:
             return None
         job, snapshot = state.jobs[-1], None
         if state.get_running_job():
-            snapshot = self._archive.read_snapshot(snapshot_index)
+            snapshot = self._reader.read_snapshot(snapshot_index)
         increments = snapshot.increments[-1:] if snapshot else ()
         if snapshot and not has_parent:
-            increments = self._archive.read_increments(state.version, snapshot)
+            increments = self._reader.read_increments(state.version, snapshot)
         return RoundModel(
             job.job_id,
             state.version,
@@ -180,14 +180,14 @@ class ModelFeed:
         if self._promoted and not self._promoted.data:
             # An old version that waits for a repair must not stop the running job.
             with suppress(EntryUnavailableError):
-                model = self._archive.read_model(self._state.promoted_version)
+                model = self._reader.read_model(self._state.promoted_version)
                 spec = create_member_spec(model.feature_spec)
                 data = encode_stored_model(msgspec.structs.replace(model, feature_spec=spec))
                 self._promoted = PromotedModel(log_index, compute_model_digest(data), data)
         return self._promoted
 
     def _send_job(self, job: Job, workers: dict[int, WorkerModel]) -> None:
-        environment, record = self._environment, self._archive.read_job(job)
+        environment, record = self._environment, self._reader.read_job(job)
         message = LoadJob(
             job.job_id,
             job.attempt_id,

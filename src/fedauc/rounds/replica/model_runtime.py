@@ -32,8 +32,8 @@ from fedauc.rounds.policy.promotion import prepare_review
 from fedauc.rounds.policy.quorum import describe_missed_deadline
 from fedauc.rounds.replica.model_feed import ModelFeed
 from fedauc.rounds.replica.worker_directory import WorkerDirectory
-from fedauc.rounds.state.archive import Archive
 from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import (
     DecodedRecord,
     EvaluationCommitted,
@@ -78,8 +78,8 @@ class ModelRuntime:
         proposer: Proposer,
     ) -> None:
         """`environment` is from `Environment.select_model`."""
-        self.state, self.archive = state, Archive(log, state)
-        self.feed = ModelFeed(environment, state, self.archive, workers)
+        self.state, self.record_reader = state, RecordReader(log, state)
+        self.feed = ModelFeed(environment, state, self.record_reader, workers)
         self.committed_version: VersionCommitted | None = None  # Until the caller takes it.
         self._environment, self._log = environment, log
         self._workers, self._proposer = workers, proposer
@@ -186,7 +186,7 @@ class ModelRuntime:
         if isinstance(record, EvaluationCommitted):
             self._close_leader()
         if isinstance(record, VersionCommitted):
-            self.archive.cache_snapshot(log_index, record.snapshot)
+            self.record_reader.cache_snapshot(log_index, record.snapshot)
             self.committed_version = record
             self._epochs.record_commit()
             if record.snapshot.is_final:
@@ -220,7 +220,7 @@ class ModelRuntime:
 
     def _start_queued_job(self, job: Job) -> None:
         if self._start is None or self._start.job_id != job.job_id:
-            self._start = QueuedStart(self._environment, self.state, self.archive, job)
+            self._start = QueuedStart(self._environment, self.state, self.record_reader, job)
         self._deadline = self._start.advance_state()
         # A pending record may cancel the job, or queue one that goes first.
         if self._start.record and not self._proposer.has_pending_change():
@@ -243,7 +243,13 @@ class ModelRuntime:
         if not (self._is_epoch_unused and self._epochs.job_id == job.job_id):
             self._start_epoch(job.job_id)
         self._is_epoch_unused = False
-        inputs = self._environment, self.state, self.archive, self._epochs, self._proposer.round_ids
+        inputs = (
+            self._environment,
+            self.state,
+            self.record_reader,
+            self._epochs,
+            self._proposer.round_ids,
+        )
         leader = (
             EvaluationLeader(*inputs, self._propose_record, self._refinement, self._refine_bins)
             if job.evaluated_version
@@ -328,7 +334,9 @@ class ModelRuntime:
 
     def _prepare_review(self, record: VersionCommitted) -> Callable[[], VersionCommitted]:
         self._release_reports(record)
-        return prepare_review(record, self.state, self.archive, self._proposer.list_proposals())
+        return prepare_review(
+            record, self.state, self.record_reader, self._proposer.list_proposals()
+        )
 
     def _propose_reports(self) -> None:
         names = (name for name, _ in self.feed.list_subscribers())

@@ -66,7 +66,7 @@ class MembersEnrolled(BaseRecord, frozen=True):
 
 
 class CertificatesRevoked(BaseRecord, frozen=True):
-    serials: list[int]  # See `fedauc.pki.legacy_revocations`.
+    serials: list[int]  # See `fedauc.pki.compatibility`.
 
 
 class KeyChanged(BaseRecord, frozen=True):

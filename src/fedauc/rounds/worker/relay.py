@@ -25,7 +25,6 @@ from fedauc.rounds.messages.role_messages import (
     StartRound,
 )
 from fedauc.rounds.messages.worker_messages import (
-    Arrivals,
     ConfirmRead,
     CoordinatorMessage,
     OpenRound,
@@ -35,6 +34,7 @@ from fedauc.rounds.messages.worker_messages import (
     SetTerm,
     SumGradients,
     SumScores,
+    UpdateBatch,
     WorkerMessage,
 )
 
@@ -46,7 +46,7 @@ class _LeaderRound:
     round_id: int = 0
     # By member index and route: the worker whose update the leader saw first, and therefore uses.
     holder_indexes: dict[tuple[int, int], int] = field(default_factory=dict)
-    arrivals: list[Arrivals] = field(default_factory=list)
+    batches: list[UpdateBatch] = field(default_factory=list)
     summing_indexes: list[int] = field(default_factory=list)  # The workers with planned updates.
     sums: SumCollector = field(default_factory=lambda: SumCollector(0))
 
@@ -92,7 +92,7 @@ class Relay:
 
     def handle_worker_message(self, worker_index: int, message: WorkerMessage) -> None:
         match message:
-            case Arrivals() | PartialSum():
+            case UpdateBatch() | PartialSum():
                 if message.round_id == self._leader_rounds[message.model_name].round_id:
                     self._add_leader_result(worker_index, message)
             case NoisyProducts() | MaskSum():
@@ -113,9 +113,9 @@ class Relay:
             self._requested_reads[read_id], self._unrequested_reads = self._unrequested_reads, {}
             messages.append(RequestRead(read_id))
         for leader_round in self._leader_rounds.values():
-            if arrivals := leader_round.arrivals:
-                messages.append(_concatenate_fields(arrivals))
-                arrivals.clear()
+            if batches := leader_round.batches:
+                messages.append(_concatenate_fields(batches))
+                batches.clear()
         for helper_round in self._helper_rounds.values():
             if products := helper_round.products:
                 messages.append(_concatenate_fields(products))
@@ -159,10 +159,10 @@ class Relay:
         for worker_index, worker_keys in keys.items():
             self._send([worker_index], replace(message, keys=worker_keys))
 
-    def _add_leader_result(self, worker_index: int, message: Arrivals | PartialSum) -> None:
+    def _add_leader_result(self, worker_index: int, message: UpdateBatch | PartialSum) -> None:
         current = self._leader_rounds[message.model_name]
-        if isinstance(message, Arrivals):
-            current.arrivals.append(message)
+        if isinstance(message, UpdateBatch):
+            current.batches.append(message)
             routes = np.frombuffer(message.headers, HEADER_DTYPE)["route"].tolist()
             for key in zip(message.member_indexes, routes, strict=True):
                 current.holder_indexes.setdefault(key, worker_index)

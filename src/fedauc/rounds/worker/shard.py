@@ -8,7 +8,6 @@ import numpy as np
 from fedauc.masking.plan import Route, SumPlan
 from fedauc.masking.shares import ShareReducer, add_partial_sums
 from fedauc.rounds.messages.worker_messages import (
-    Arrivals,
     CoordinatorMessage,
     LoadJob,
     OpenRound,
@@ -16,6 +15,7 @@ from fedauc.rounds.messages.worker_messages import (
     Refusal,
     SumGradients,
     SumScores,
+    UpdateBatch,
     WorkerMessage,
 )
 from fedauc.training.contract.masked_payload import LeaderPayload, admit_leader_payload
@@ -68,7 +68,7 @@ class Shard:
         if member_index not in self._reducers[payload.route].shares:
             self._unreported[payload.route].setdefault(member_index, (update.digest, payload))
 
-    def report_arrivals(self) -> None:
+    def report_updates(self) -> None:
         entries = [entry for unreported in self._unreported for entry in unreported.values()]
         if not entries:
             return
@@ -78,7 +78,7 @@ class Shard:
             for reducer, route in zip(self._reducers, routes, strict=True)
             if route
         ]
-        arrivals = Arrivals(
+        batch = UpdateBatch(
             self._round_id,
             [member_index for route in routes for member_index in route],
             [digest for digest, _ in entries],
@@ -86,7 +86,7 @@ class Shard:
             [payload.score_codes for _, payload in entries],
             b"".join([values.tobytes() for values in products]),
         )
-        self._send(arrivals)
+        self._send(batch)
 
     def report_refusal(self, name: str, reason: str | None, is_answered: bool = True) -> None:
         if name in self.job.members:

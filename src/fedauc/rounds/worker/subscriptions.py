@@ -33,7 +33,7 @@ from fedauc.protocol.member_messages import (
     compute_payload_digest,
 )
 from fedauc.rounds.messages.worker_messages import (
-    AnnounceJob,
+    JobAnnouncement,
     MemberReport,
     Presence,
     Propose,
@@ -116,7 +116,7 @@ class Subscriptions:
         if isinstance(message, Subscribe):
             self._send_key(link)
 
-    def announce_job(self, job: AnnounceJob) -> None:
+    def announce_job(self, job: JobAnnouncement) -> None:
         for link in [link for link in self.links.values() if link.name in job.members]:
             assignment = self._create_assignment(job, link.name)
             link.announced_spec = assignment.compressed_spec
@@ -185,7 +185,7 @@ class Subscriptions:
                 shard.report_refusal(link.name, str(error))
                 if not isinstance(error, KeyTagError):  # A newer leader may accept that payload.
                     self._serve_link(link, _create_receipt(update, "malformed", str(error)))
-        shard.report_arrivals()
+        shard.report_updates()
 
     def refuse_update(self, message: RefuseUpdate) -> None:
         if link := self.links.get(message.name):
@@ -330,7 +330,7 @@ class Subscriptions:
             return None
         return None if member_index in self._deferred_members else model
 
-    def _create_assignment(self, job: AnnounceJob, name: str) -> Assignment:
+    def _create_assignment(self, job: JobAnnouncement, name: str) -> Assignment:
         plan = self._engine.create_member_plan(job.plan, job.members[name])
         if job_ids := job.plan.trained_job_ids:
             plan = msgspec.structs.replace(plan, trained_job_id=job_ids[plan.member_index])

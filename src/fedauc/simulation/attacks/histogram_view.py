@@ -72,8 +72,8 @@ class HistogramView(RoundView):
     @cached_property
     def honest_gradients(self) -> FloatArray:
         means = self._block_means[:-2].reshape(2, BLOCK_COUNT, -1).swapaxes(0, 1) * GRADIENT_SIGNS
-        centre = means.mean(axis=0)
-        return np.asarray(centre + (means - centre) * (BLOCK_ROWS / BATCH_ROWS) ** 0.5)
+        center = means.mean(axis=0)
+        return np.asarray(center + (means - center) * (BLOCK_ROWS / BATCH_ROWS) ** 0.5)
 
     @cached_property
     def fixed_direction(self) -> FloatArray:

@@ -198,7 +198,7 @@ class FaultInjector:
         if fault.action == "partition":
             assert cluster.network is not None
             cluster.network.isolate(replica_ids)
-            return partial(cluster.network.heal, replica_ids)
+            return partial(cluster.network.end_partition, replica_ids)
         for replica_id in replica_ids:
             if fault.action == "pause":
                 cluster.groups[replica_id].send_signal(signal.SIGSTOP)

@@ -63,7 +63,7 @@ class LocalHosts:
         group = self.groups[name]
         if action == "partition":
             self._networks[name].isolate([0])
-            return partial(self._networks[name].heal, [0])
+            return partial(self._networks[name].end_partition, [0])
         if action == "pause":
             group.send_signal(signal.SIGSTOP)
             return partial(group.send_signal, signal.SIGCONT)

@@ -52,8 +52,8 @@ class NetworkProcess:
     def isolate(self, replica_ids: Iterable[int]) -> None:
         self._call_process(PeerNetwork.isolate, list(replica_ids))
 
-    def heal(self, replica_ids: Iterable[int]) -> None:
-        self._call_process(PeerNetwork.heal, list(replica_ids))
+    def end_partition(self, replica_ids: Iterable[int]) -> None:
+        self._call_process(PeerNetwork.end_partition, list(replica_ids))
 
     def close(self) -> None:
         with self._process:

@@ -49,7 +49,7 @@ class PeerNetwork:
         self._is_reachable = [asyncio.Event() for _ in control_ports]
         self._servers: list[asyncio.Server] = []
         self._tasks: set[asyncio.Task[None]] = set()
-        self.heal(range(len(control_ports)))
+        self.end_partition(range(len(control_ports)))
 
     async def open_proxy(self, source_id: int, destination_id: int) -> int:
         """Return the port through which replica `source_id` reaches `destination_id`."""
@@ -73,7 +73,7 @@ class PeerNetwork:
         for replica_id in replica_ids:
             self._is_reachable[replica_id].clear()
 
-    def heal(self, replica_ids: Iterable[int]) -> None:
+    def end_partition(self, replica_ids: Iterable[int]) -> None:
         for replica_id in replica_ids:
             self._is_reachable[replica_id].set()
 
@@ -121,7 +121,7 @@ class PeerNetwork:
 async def _relay_bytes(
     reader: asyncio.StreamReader, writer: asyncio.StreamWriter, route: _Route, stream: Stream
 ) -> None:
-    loop, has_room = asyncio.get_running_loop(), asyncio.Event()
+    loop, has_capacity = asyncio.get_running_loop(), asyncio.Event()
     delayed_parts: deque[bytes] = deque()
     undelivered_bytes = 0
 
@@ -136,7 +136,7 @@ async def _relay_bytes(
         nonlocal undelivered_bytes
         data = delayed_parts.popleft()
         undelivered_bytes -= len(data)
-        has_room.set()
+        has_capacity.set()
         if not data:
             writer.close()
         elif not writer.is_closing():
@@ -145,8 +145,8 @@ async def _relay_bytes(
     try:
         while True:
             while undelivered_bytes > MAX_UNDELIVERED_BYTES:
-                has_room.clear()
-                await has_room.wait()
+                has_capacity.clear()
+                await has_capacity.wait()
             data = b""
             with suppress(OSError):
                 await writer.drain()

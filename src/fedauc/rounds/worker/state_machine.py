@@ -1,6 +1,6 @@
 """A worker's state machine. It admits member connections, and routes each message to its model.
 
-A connection names one model. Only the `ModelIngest` of that model sends it anything but
+A connection names one model. Only the `ModelWorker` of that model sends it anything but
 `Leadership`, and only while the member has joined that model. Until then the connection gets the
 same answers whether or not the model exists. The committed roster says who has joined. For a name
 that it lacks, because `fedauc enroll` works offline, the certificate decides on the default model.
@@ -37,13 +37,13 @@ from fedauc.rounds.messages.worker_messages import (
 )
 from fedauc.rounds.worker.host_selection import select_worker_host
 from fedauc.rounds.worker.member_link import MESSAGES_PER_MODEL, MemberLink, ProtocolError
-from fedauc.rounds.worker.model_ingest import ModelIngest, StartTask
+from fedauc.rounds.worker.model_worker import ModelWorker, StartTask
 from fedauc.training.contract.interface import Engine
 
 NO_MODEL = ""  # In the `Presence` of a member that waits for its enrollment.
 
 
-class Ingest:
+class WorkerStateMachine:
     """After a message, call `flush_updates`: at once if `is_flush_due`, else after a delay."""
 
     def __init__(
@@ -60,7 +60,7 @@ class Ingest:
                 send(message)
 
         self._start_task = start_task or run_task
-        self.models: dict[str, ModelIngest] = {}
+        self.models: dict[str, ModelWorker] = {}
         self._engine, self._send, self._draw_secret = engine, send, draw_secret
         self._links: dict[MemberLink, None] = {}
         self._roster = SetRoster([], {}, set())
@@ -71,10 +71,10 @@ class Ingest:
         # By member name: the subscriptions that wait for an enrollment.
         self._waiting: defaultdict[str, dict[MemberLink, Subscribe]] = defaultdict(dict)
 
-    def get_model(self, name: str = DEFAULT_MODEL) -> ModelIngest:
+    def get_model(self, name: str = DEFAULT_MODEL) -> ModelWorker:
         if name not in self.models:
             arguments = self._engine, self._send, self._draw_secret, self._read_ids
-            self.models[name] = ModelIngest(name, *arguments, self._start_task)
+            self.models[name] = ModelWorker(name, *arguments, self._start_task)
         return self.models[name]
 
     def add_link(self, link: MemberLink) -> None:
@@ -144,7 +144,7 @@ class Ingest:
         index = self._roster.model_members.get(link.model_name, {}).get(link.name, -1)
         return index, index >= 0
 
-    def _find_model(self, link: MemberLink) -> ModelIngest | None:
+    def _find_model(self, link: MemberLink) -> ModelWorker | None:
         return self.get_model(link.model_name) if link.has_joined else None
 
     def _add_subscriber(self, link: MemberLink, message: Subscribe) -> None:

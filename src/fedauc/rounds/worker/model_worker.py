@@ -13,9 +13,9 @@ from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.member_messages import Decline, HelperUpload, Schema, Update
 from fedauc.rounds.messages.role_messages import AddKeys, OpenScores, OpenSum, StartRound
 from fedauc.rounds.messages.worker_messages import (
-    AnnounceJob,
     CoordinatorMessage,
     Failure,
+    JobAnnouncement,
     LoadJob,
     OpenRound,
     Propose,
@@ -42,7 +42,7 @@ FLUSH_BATCH_SIZE = 8
 StartTask = Callable[[str, Callable[[], WorkerMessage | None]], None]
 
 
-class ModelIngest:
+class ModelWorker:
     def __init__(
         self,
         name: str,
@@ -92,7 +92,7 @@ class ModelIngest:
             case LoadJob():
                 self.job_id, self._shard = message.job_id, Shard(message, self._send)
                 self._holdout = HoldoutShard(self._engine, message.plan)
-            case AnnounceJob():
+            case JobAnnouncement():
                 subscriptions.announce_job(message)
             case SetHelperKey():
                 subscriptions.start_epoch(message.key)

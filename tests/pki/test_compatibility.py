@@ -3,8 +3,8 @@ import random
 import pytest
 
 from fedauc.pki.authority import Authority, generate_key, read_identity
+from fedauc.pki.compatibility import is_certificate_listed, read_serials
 from fedauc.pki.identity import Identity
-from fedauc.pki.legacy_revocations import is_certificate_listed, read_serials
 from testing.credentials import list_cutoff_serials
 
 

@@ -162,27 +162,27 @@ def draw_messages(random, honest_member, length):
 def test_job_finishes_whatever_one_member_tells_the_leader_and_the_helper(seed):
     random, system = Random(seed), System([(20, 200)] * 6)
     hostile_member, honest_member = system.members[:2]
-    for ingest in system.peers[1].ingests:
-        ingest.handle_coordinator_message(create_roster([hostile_member.name]))
+    for worker in system.peers[1].workers:
+        worker.handle_coordinator_message(create_roster([hostile_member.name]))
     system.start_job(rounds=ROUND_COUNT)
     length = honest_member.compute_update().gradients.shape[1]
     while system.count_steps() < ROUND_COUNT:
         closed_count = system.count_rounds() + 1
         for _ in range(3):
             leader_messages, upload = draw_messages(random, honest_member, length)
-            for ingests, sequence in (
-                (system.ingests, [messages.Subscribe(None), *leader_messages]),
-                (system.peers[1].ingests, [upload]),
+            for workers, sequence in (
+                (system.workers, [messages.Subscribe(None), *leader_messages]),
+                (system.peers[1].workers, [upload]),
             ):
-                ingest = random.choice(ingests)
-                ingest.add_link(
+                worker = random.choice(workers)
+                worker.add_link(
                     link := MemberLink(
                         Identity("member", hostile_member.name, 1, 0), [].append, [].append
                     )
                 )
                 with suppress(ProtocolError):
                     for message in sequence:
-                        ingest.handle_member_message(link, message)
+                        worker.handle_member_message(link, message)
                         if random.random() < 0.7:
                             system.run_until_idle()
         system.send_updates(range(1, 6))
@@ -221,7 +221,9 @@ def test_job_finishes_with_a_member_that_sends_extreme_values(objective, member_
     system.start_job(rounds=EXTREME_ROUND_COUNT, objective=objective)
     state, sender = system.coordinator.get_model().state, system.members[0]
     weights = (
-        system.coordinator.get_model().archive.read_snapshot(state.job_state.snapshot_index).weights
+        system.coordinator.get_model()
+        .record_reader.read_snapshot(state.job_state.snapshot_index)
+        .weights
     )
     for _ in range(EXTREME_ROUND_COUNT):
         sender.session.submit_update(

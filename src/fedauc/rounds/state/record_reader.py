@@ -49,7 +49,7 @@ class TableErasedError(TrainingError):
     """A replica that is behind, or was restored, holds a later erasure than it has applied."""
 
 
-class Archive:
+class RecordReader:
     def __init__(self, log: ReplicatedLog, state: ModelState) -> None:
         self._log = log
         self._state = state
@@ -225,10 +225,12 @@ class Archive:
         return record
 
 
-class ArchiveCopy(Archive):
+class CopiedRecordReader(RecordReader):
     """The state and some records of `source`, for a thread other than the event loop's."""
 
-    def __init__(self, source: Archive, indexes: Iterable[int], versions: Iterable[int]) -> None:
+    def __init__(
+        self, source: RecordReader, indexes: Iterable[int], versions: Iterable[int]
+    ) -> None:
         self.state = self._state = ModelState(*map(copy, msgspec.structs.astuple(source._state)))
         self.state.job_state = deepcopy(self.state.job_state)
         self._entries = {index: source._log.read_entry(index) for index in indexes}
@@ -238,7 +240,7 @@ class ArchiveCopy(Archive):
         return decode_record(self._entries[index])
 
     def read_chunk(self, index: int) -> bytes:
-        raise TableErasedError("a copy of the archive holds no table")
+        raise TableErasedError("a copy of the reader holds no table")
 
     def read_version(self, version: int) -> tuple[VersionRecord, bytes]:
         return self._versions[version]

@@ -24,19 +24,19 @@ def system():
 
 
 def test_every_version_is_found_in_any_order_and_chains_across_jobs(system):
-    archive = system.coordinator.get_model().archive
+    reader = system.coordinator.get_model().record_reader
     for version in [8, 2, 7, 3, 4, 5, 6, 6]:
-        record, _ = archive.read_version(version)
+        record, _ = reader.read_version(version)
         assert record.version == version
-        assert record.parent_digest == archive.read_version(version - 1)[1]
+        assert record.parent_digest == reader.read_version(version - 1)[1]
     with pytest.raises(NotFoundError, match="1 to 8"):
-        archive.read_version(9)
+        reader.read_version(9)
 
 
 def test_warm_start_begins_with_the_weights_of_the_named_version(system):
     system.start_job(warm_start_version=3)
-    archive = system.coordinator.get_model().archive
-    assert archive.read_job(archive.get_job(3)).snapshot.weights == archive.read_model(3).weights
+    reader = system.coordinator.get_model().record_reader
+    assert reader.read_job(reader.get_job(3)).snapshot.weights == reader.read_model(3).weights
 
 
 @pytest.mark.parametrize("is_diverged", [False, True])
