@@ -39,7 +39,8 @@ def check_job(
 
     if operator is None:
         result = job_check.check_job(load_job_spec(job_file))
-        typer.echo("note: without --operator, the job is checked as a cluster's first", err=True)
+        note = "the job is checked as a cluster's first, with members that have no ceilings"
+        typer.echo(f"note: without --operator, {note}", err=True)
     else:
         with open_cluster(operator) as cluster:
             result = cluster.check_job(job_file)

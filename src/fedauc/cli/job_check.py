@@ -27,7 +27,8 @@ def _describe_check(result: JobCheck) -> Iterator[str]:
     yield f"Members and model files get these {len(spec.features):,} features:"
     for feature in spec.features:
         optional = "optional, " * (feature.column in spec.optional_columns)
-        yield f"  {feature.column}: {optional}{_describe_feature(feature)}"
+        description = _describe_feature(feature, spec.has_lookup_weights)
+        yield f"  {feature.column}: {optional}{description}"
     for column, reason in spec.ignored_columns.items():
         yield f"column {column!r} is not a feature: {reason}"
     yield ""
@@ -41,12 +42,13 @@ def _describe_check(result: JobCheck) -> Iterator[str]:
         yield f"No fault was found {comparison}. Members check the table during the job."
 
 
-def _describe_feature(feature: Feature) -> str:
+def _describe_feature(feature: Feature, has_lookup_weights: bool) -> str:
     if not isinstance(feature, CategoricalFeature):
         return f"numeric, from {feature.knots[0]:g} to {feature.knots[-1]:g}"
     values = feature.categories + feature.lookup_values
     texts = [repr(value) for value in values if isinstance(value, str)]
     description = f"categorical, {len(texts):,} listed values"
     if hashed_count := len(values) - len(texts) + feature.bucket_count:
-        description += f", {hashed_count:,} weights for hashed values"
+        kind = "weights" if has_lookup_weights else "counted buckets"
+        description += f", {hashed_count:,} {kind} for hashed values"
     return f"{description}; as text: {', '.join(texts)}" if texts else description

@@ -84,6 +84,23 @@ def test_warm_start_keeps_the_counted_buckets(cluster, model):
     )
 
 
+def test_warm_start_without_rules_gets_lookup_weights(cluster, model):
+    settings = {"rounds": 12, "boosting_rounds": 0, "promote": False}
+    child = train_model(cluster, warm_start_version=model.version, **settings)
+    assert 1 < child.feature_spec.features[1].bucket_count <= MAX_BUCKET_COUNT
+    table = create_table(99, 4000, 8000)
+    assert roc_auc_score(table["label"], predict_table(child, table)) > 0.65
+
+
+@pytest.mark.parametrize("boosting_rounds", [0, 30])
+def test_check_shows_the_features_of_the_submitted_job(cluster, boosting_rounds):
+    settings = {"rounds": 1 + boosting_rounds, "boosting_rounds": boosting_rounds, "promote": False}
+    checked = cluster.client.check_job(JobSpec(holdout=cluster.holdout, **JOB | settings))
+    expected = train_model(cluster, **settings).feature_spec
+    assert checked.feature_spec.features == expected.features
+    assert checked.feature_spec.has_lookup_weights == (not boosting_rounds)
+
+
 @pytest.mark.parametrize(
     ("settings", "fraud_ceiling", "has_lookup_weights"),
     [

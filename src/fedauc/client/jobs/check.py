@@ -4,7 +4,12 @@ import msgspec
 
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.client.jobs.baseline import score_baseline
-from fedauc.client.jobs.submission import check_chunk_count, read_job_table, resolve_warm_start
+from fedauc.client.jobs.submission import (
+    adapt_job_table,
+    check_chunk_count,
+    read_job_table,
+    resolve_model,
+)
 from fedauc.client.model_file import TrainedModel
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.protocol.data_report import DataFinding
@@ -24,16 +29,21 @@ class JobCheck(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def check_job(
-    spec: JobSpec, parent: TrainedModel | None = None, promoted: TrainedModel | None = None
+    spec: JobSpec,
+    parent: TrainedModel | None = None,
+    promoted: TrainedModel | None = None,
+    fraud_ceiling: int = 0,
 ) -> JobCheck:
+    """`fraud_ceiling` is the total of the model's members."""
     if parent is None and isinstance(spec.warm_start_version, int):
         raise JobFileError(
             f"warm_start_version={spec.warm_start_version} needs the cluster; pass --operator"
         )
     holdout, parent, split_findings = read_job_table(spec, parent, promoted)
+    holdout = adapt_job_table(spec, holdout, parent, fraud_ceiling)
     check_chunk_count(spec, holdout)
     encode_table(holdout, spec.reference_fraction)  # Checks the report and the reference rows.
-    if not (settings := resolve_warm_start(spec, parent).model).module:
+    if not (settings := resolve_model(spec, parent, holdout.spec, fraud_ceiling).model).module:
         create_spec_model(settings, holdout.spec)  # Checks the parameter count.
     scored = score_baseline(spec, promoted, holdout) if promoted else None
     findings, error = (scored.findings, scored.baseline.error) if scored else ([], "")

@@ -1,4 +1,4 @@
-"""Selects how a cold start learns merchants and other large vocabularies.
+"""Selects how a job learns merchants and other large vocabularies.
 
 Invariant: a network goes without lookup weights only if its job's rules can replace them. Those
 weights are in every upload, so they limit the bucket count. The boosting stage counts each bucket
@@ -6,7 +6,7 @@ only once, but its noise hides the counts of few fraud rows.
 See journal/decisions/counted-values.md.
 """
 
-from fedauc.data.fitting.spec_fitting import remove_lookup_weights
+from fedauc.data.fitting.spec_fitting import set_lookup_weights
 from fedauc.data.holdout.parts import SplitHoldout, replace_spec
 from fedauc.training.boosting.stages import count_boosting_rounds
 from fedauc.training.contract.settings import TrainingSettings
@@ -18,17 +18,30 @@ MIN_BOOSTING_ROUND_COUNT = 30
 
 
 def select_value_model(
-    settings: TrainingSettings, holdout: SplitHoldout, fraud_ceiling: int
+    settings: TrainingSettings, holdout: SplitHoldout, fraud_ceiling: int, is_fixed: bool = False
 ) -> SplitHoldout:
-    """Return `holdout`, in a large job with more buckets and without lookup weights."""
+    """Return `holdout`, in a large job with more buckets and without lookup weights.
+
+    `is_fixed` keeps existing weights: those of a warm start's parent, or of a declared spec.
+    A warm start discards its parent's rules, so it needs weights unless it grows new ones.
+    """
+    spec = holdout.spec
+    if spec.has_lookup_weights and (is_fixed or not spec.list_lookup_inputs()):
+        return holdout
+    has_weights = not _can_count_values(settings, holdout, fraud_ceiling)
+    if has_weights == spec.has_lookup_weights:
+        return holdout
+    return replace_spec(holdout, set_lookup_weights(holdout.batches, spec, has_weights))
+
+
+def _can_count_values(
+    settings: TrainingSettings, holdout: SplitHoldout, fraud_ceiling: int
+) -> bool:
     separate = holdout.reference
     is_report = compute_report_mask(holdout, settings.reference_fraction, separate is not None)
     reference_count = holdout.labels[~is_report].sum() + (separate.labels.sum() if separate else 0)
-    if (
-        not holdout.spec.list_lookup_inputs()
-        or fraud_ceiling < MIN_FRAUD_CEILING
-        or reference_count < MIN_REFERENCE_FRAUD_COUNT
-        or count_boosting_rounds(settings) < MIN_BOOSTING_ROUND_COUNT
-    ):
-        return holdout
-    return replace_spec(holdout, remove_lookup_weights(holdout.batches, holdout.spec))
+    return bool(
+        fraud_ceiling >= MIN_FRAUD_CEILING
+        and reference_count >= MIN_REFERENCE_FRAUD_COUNT
+        and count_boosting_rounds(settings) >= MIN_BOOSTING_ROUND_COUNT
+    )

@@ -14,6 +14,7 @@ import msgspec
 from fedauc import __version__
 from fedauc.algorithms.factory import add_square_terms, select_default_settings
 from fedauc.algorithms.model import ModelSettings
+from fedauc.client.jobs.counted_values import select_value_model
 from fedauc.client.jobs.declared_outputs import scale_declared_outputs
 from fedauc.client.model_file import TrainedModel
 from fedauc.data.encoding.rows import Holdout
@@ -128,6 +129,13 @@ def read_job_table(
     del holdout  # It has the parent's features, so the table is read again.
     finding = DataFinding(kind="cold_start", text=f"started cold: {cause}"[:MAX_FINDING_LENGTH])
     return JobTable(read_job_holdout(spec, None, promoted), None, [finding])
+
+
+def adapt_job_table(
+    spec: JobSpec, holdout: SplitHoldout, parent: TrainedModel | None, fraud_ceiling: int
+) -> SplitHoldout:
+    """Apply what depends on `fraud_ceiling`, which a submission fetches during the read."""
+    return select_value_model(spec, holdout, fraud_ceiling, bool(parent or spec.features.spec))
 
 
 def read_job_holdout(

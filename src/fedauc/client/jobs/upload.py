@@ -18,9 +18,9 @@ from typing import Any
 import msgspec
 
 from fedauc.client.jobs.baseline import ScoredBaseline, score_baseline
-from fedauc.client.jobs.counted_values import select_value_model
 from fedauc.client.jobs.holdout_checks import refuse_inverted_labels
 from fedauc.client.jobs.submission import (
+    adapt_job_table,
     compute_staging_digest,
     create_request,
     may_have_renamed_directory,
@@ -102,7 +102,7 @@ class JobUpload:
             read_job_table, spec, self._parent, self._promoted
         )
         member_count, fraud_ceiling = await size_task
-        holdout = await asyncio.to_thread(self._adapt_table, holdout, parent, fraud_ceiling)
+        holdout = await asyncio.to_thread(adapt_job_table, spec, holdout, parent, fraud_ceiling)
         resolved = resolve_model(spec, parent, holdout.spec, fraud_ceiling)
         arguments = spec, request_id, holdout, parent, fraud_ceiling, on_chunk, on_reference
         _, request, scored = await asyncio.gather(
@@ -135,16 +135,10 @@ class JobUpload:
                 return model.member_count, model.fraud_ceiling
         return 0, 0  # The leader refuses the job.
 
-    def _adapt_table(
-        self, holdout: SplitHoldout, parent: TrainedModel | None, fraud_ceiling: int
-    ) -> SplitHoldout:
-        is_fixed = parent or self._spec.features.spec
-        return holdout if is_fixed else select_value_model(self._spec, holdout, fraud_ceiling)
-
     def _confirm_request(self, request: api.SubmitJob, fraud_ceiling: int) -> None:
         """Read the tables again, because a directory may have been replaced and restored."""
         holdout, parent, _ = read_job_table(self._spec, self._parent, self._promoted)
-        holdout = self._adapt_table(holdout, parent, fraud_ceiling)
+        holdout = adapt_job_table(self._spec, holdout, parent, fraud_ceiling)
         repeated = create_request(self._spec, request.request_id, holdout, parent)
         first, second = ((item.chunk_digests, item.table_digests) for item in (request, repeated))
         if first != second:

@@ -162,13 +162,17 @@ class AsyncCluster:
         from fedauc.client.jobs.check import check_job
 
         spec = validate_job_spec(spec)
-        # The next submission publishes the roster, which may create the model.
-        roster = self._connection.config.read_roster()
-        is_enrolled = any(spec.model_name in member.list_models() for member in roster)
-        if is_enrolled and all(item.name != spec.model_name for item in await self.list_models()):
-            return await asyncio.to_thread(check_job, spec)
+        # The next submission publishes the roster, which may create the model or add members.
+        roster = [member.list_models() for member in self._connection.config.read_roster()]
+        ceilings = [models[spec.model_name] for models in roster if spec.model_name in models]
+        fraud_ceiling = sum(pair[0] for pair in ceilings if pair)
+        summary = {item.name: item for item in await self.list_models()}.get(spec.model_name)
+        if ceilings and summary is None:
+            return await asyncio.to_thread(check_job, spec, fraud_ceiling=fraud_ceiling)
+        if summary and summary.member_count > len(ceilings):  # This directory lacks members.
+            fraud_ceiling = summary.fraud_ceiling
         models = await self._get_job_models(spec, await self.get_promoted_version(spec.model_name))
-        return await asyncio.to_thread(check_job, spec, *models)
+        return await asyncio.to_thread(check_job, spec, *models, fraud_ceiling)
 
     async def cancel_job(self, job_id: int, reason: str = "") -> api.Job:
         return await self._call_leader(api.CancelJob(job_id, reason), api.Job)

@@ -393,7 +393,7 @@ def list_source_lookups(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[in
         listed = old.get_positions()[list(map(old_matcher.find_index, new.lookup_values))]
         return [0, *listed.tolist(), *buckets.tolist()]
 
-    has_weights = new_spec.has_lookup_weights
+    has_weights = old_spec.has_lookup_weights and new_spec.has_lookup_weights
     return _join_sources(old_spec, new_spec, get_size, list_sources) if has_weights else []
 
 

@@ -154,24 +154,25 @@ def update_hidden_values(
     return replace(spec, features=tuple(map(update_feature, spec.features)))
 
 
-def remove_lookup_weights(batches: Sequence[Batch], spec: FeatureSpec) -> FeatureSpec:
-    """Return a spec whose buckets only the rules read, and which therefore has more of them."""
+def set_lookup_weights(
+    batches: Sequence[Batch], spec: FeatureSpec, has_lookup_weights: bool
+) -> FeatureSpec:
+    """Without weights, only the rules read the buckets, so the spec has more of them."""
     hashed = [f for f in spec.features if isinstance(f, CategoricalFeature) and f.bucket_count]
 
     def count_values(feature: CategoricalFeature) -> CategoricalColumn:
         counts = Column(batches, feature.column).count_categories()
-        return CategoricalColumn(counts, feature, is_public=False)
+        parent = replace(feature, bucket_count=1) if has_lookup_weights else feature
+        return CategoricalColumn(counts, parent, is_public=False)
 
     with create_array_executor(COLUMN_THREAD_COUNT) as executor:
         columns = list(executor.map(count_values, hashed))
     refined: dict[str, Feature] = {
         feature.column: replace(feature, bucket_count=count)
-        for feature, count in zip(
-            hashed, share_buckets(columns, has_lookup_weights=False), strict=True
-        )
+        for feature, count in zip(hashed, share_buckets(columns, has_lookup_weights), strict=True)
     }
     features = tuple(refined.get(feature.column, feature) for feature in spec.features)
-    return replace(spec, features=features, has_lookup_weights=False)
+    return replace(spec, features=features, has_lookup_weights=has_lookup_weights)
 
 
 def _create_features(
