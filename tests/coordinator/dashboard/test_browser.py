@@ -255,6 +255,30 @@ async def test_boosting_stage_is_marked_and_described(tmp_path):
 
 
 @run_in_loop
+async def test_labels_of_close_markers_do_not_overlap(tmp_path):
+    job, path = create_job(100), tmp_path / "report.html"
+    versions = list(map(create_summary, range(1, 101)))  # The leader changes in version 6.
+    versions[9:] = [replace(item, stage="boosting", rule_count=1) for item in versions[9:]]
+    write_report_page(path, JobStatus(job), versions, [], create_report(job))
+    async with open_page(path.as_uri()) as page:
+        chart = page.locator("#auc svg[role=img]")
+        leader = await chart.get_by_text("leader 1").bounding_box()
+        stage = await chart.get_by_text("boosting").bounding_box()
+    assert stage["y"] >= leader["y"] + leader["height"]
+
+
+@run_in_loop
+async def test_screening_findings_are_listed_before_data_findings(tmp_path):
+    job, path = create_job(4), tmp_path / "report.html"
+    report = create_report(job)
+    screened = next(member for member in report.members if member.screening_findings)
+    members = [replace(screened, name="a", screening_findings=[]), replace(screened, name="b")]
+    write_report_page(path, JobStatus(job), [], [], replace(report, members=members))
+    async with open_page(path.as_uri()) as page:
+        await expect(page.locator("#members td:first-child")).to_have_text(["b", "a"])
+
+
+@run_in_loop
 async def test_auc_axis_shows_a_change_of_0_003(tmp_path):
     job, summary = create_job(8), create_summary(1)
     versions = [

@@ -1,6 +1,7 @@
 // Line charts in SVG.
 
 const CHART = { width: 420, height: 170, left: 44, right: 16, top: 12, bottom: 20 };
+const LABEL = { characterWidth: 7, rowHeight: 14 };
 
 const pointerOffsets = new Map(); // By chart id, in the units of `CHART`. They outlast a refresh.
 const findMin = (values) => values.reduce((a, b) => Math.min(a, b));
@@ -50,9 +51,14 @@ function renderChart(id, {
   for (const tick of computeTicks(firstX, lastX, 1)) {
     if (tick >= firstX && tick <= lastX) addText(scaleX(tick), height - 4, "middle", formatXTick(tick));
   }
+  const labelRowEnds = [];  // A label takes the first row in which it overlaps no earlier one.
   for (const marker of markers) {
-    addVerticalLine(scaleX(marker.x), "marker");
-    if (markers.length <= 4) addText(scaleX(marker.x), top - 3, "middle", marker.label);
+    const [x, halfWidth] = [scaleX(marker.x), marker.label.length * LABEL.characterWidth / 2];
+    addVerticalLine(x, "marker");
+    if (markers.length > 4) continue;
+    const rowIndex = [...labelRowEnds, -Infinity].findIndex((end) => end < x - halfWidth);
+    labelRowEnds[rowIndex] = x + halfWidth;
+    addText(x, top - 3 + rowIndex * LABEL.rowHeight, "middle", marker.label);
   }
   // A nested `svg` clips its content.
   const plot = svg.appendChild(createElement("svg", { width, height: baseline + 1 }));

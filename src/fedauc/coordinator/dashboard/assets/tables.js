@@ -36,7 +36,8 @@ function createMemberRow(member) {
 function renderMembers({ report, status }) {
   if (!report) return setContent("members", createNote("The job's records have not been read yet."));
   const filter = document.getElementById("member-filter").value.trim().toLowerCase();
-  const getRank = (member) => 2 * Boolean(member.detail) + member.needs_attention;
+  const getRank = (member) =>
+    4 * Boolean(member.detail) + 2 * member.needs_attention + Boolean(member.screening_findings.length);
   const missingNames = new Set(status.waiting_reason ? status.missing_members : []);
   const members = report.members
     .map((member) => missingNames.has(member.name) && ["participated", "pending"].includes(member.status)
