@@ -6,8 +6,9 @@ JOURNAL = Path(__file__).parents[1] / "journal"
 INTRODUCTION = """# Journal
 
 Each entry records a design decision or a bug, with the options that failed. An entry describes the
-code of its time; the [manual](../README.md#documentation) describes today's. A dagger (†) marks an
-entry whose mechanism was replaced. `python -m testing.journal_index` writes this page.
+code of its time; the [manual](../docs/README.md) describes today's. A dagger (†) marks an
+entry whose mechanism was replaced, in whole or in part.
+`python -m testing.journal_index` writes this page.
 """
 
 

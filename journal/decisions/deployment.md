@@ -1,5 +1,7 @@
 # Deployment
 
+> Superseded in part by [A key allowlist in the log](key-allowlist.md).
+
 ## Who may connect
 
 An allow list in the replicated log would make `enroll` depend on a running cluster, and would need a

@@ -1,5 +1,7 @@
 # High-cardinality columns
 
+> Superseded in part by [Rare values in hashed buckets](rare-values.md).
+
 ## Problem
 `merchant_id` was ignored as an identifier, and other codes were cut to 128 indicators. An indicator
 costs about 120 parameters. In the `cards` preset, 40 of 20,000 merchants carry 15% of the fraud.

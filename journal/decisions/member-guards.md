@@ -1,7 +1,5 @@
 # What misbehaving members can cost a worker
 
-> Superseded in whole or in part by [Member checks without baselines](stateless-member-checks.md).
-
 **Problem.** Each limit of the transport had a test for its refusal, but no one had measured memory and
 round time with 5% of a large consortium breaking them at once.
 

@@ -1,5 +1,7 @@
 # The network's size follows the fraud count
 
+> Superseded in part by [The network stage of a large job](large-jobs.md).
+
 [The network stage of a large job](large-jobs.md) measured the sizes again, without lookup weights.
 
 ## Problem

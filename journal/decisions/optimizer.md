@@ -1,5 +1,7 @@
 # The optimizer and its regularization
 
+> Superseded by [Gauss-Newton steps and the basis network](gauss-newton.md).
+
 **Problem.** The first engine used a prototype's settings: SOAP, rate 0.06, decoupled weight decay
 0.8, 150 rounds. On the new consortia it ended at 0.923 (mixed-300), 0.961 (regional-300) and 0.897
 (mixed-12) after 100 steps, against pooled references of 0.9363, 0.9722 and 0.9233. The references

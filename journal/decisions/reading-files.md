@@ -1,5 +1,7 @@
 # Reading files
 
+> Superseded in part by [A CSV file has one reading or a declared dialect](csv-readings.md).
+
 ## Problem
 Files from Spark, Trino, DuckDB and Impala were refused or misread, stray quotes lost rows in silence,
 and CSV was the slowest interface.

@@ -1,5 +1,7 @@
 # Clipping rows, and noise in small sums
 
+> Superseded in part by [One noise rule for every size, and the leaks beside it](row-hiding-limits.md).
+
 It replaces the noise of [sum-noise.md](sum-noise.md), and [row-hiding-limits.md](row-hiding-limits.md) revises it.
 Every count is one run of a fit, and so a lower bound.
 *Small* is `synth --members 12 --rows 1000000`, with 1,000 member and 1,000 reference fraud rows. Its AUCs are

@@ -1,5 +1,7 @@
 # Screening hostile members
 
+> Superseded by [Screening against reference rows](reference-screen.md).
+
 This entry describes the screens of commit 89c556e. [reference-screen.md](reference-screen.md) replaced them.
 
 Goal: with 5% hostile members, a final AUC within 0.005 of the all-honest run, at a cost of at most

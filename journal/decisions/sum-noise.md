@@ -1,5 +1,7 @@
 # Noise in the sums of a small class
 
+> Superseded by [Clipping rows, and noise in small sums](row-clipping.md).
+
 ## The problem
 
 The opened sums of 12 members with 1,000 fraud rows gave 400 rows over 30 jobs with different seeds, and 3

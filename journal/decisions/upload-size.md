@@ -1,5 +1,7 @@
 # Fewer bytes on the leader's link
 
+> Superseded in part by [Masks are uniform over the whole ring](uniform-masks.md).
+
 **Problem.** With three replicas on 1 Gbit/s links in three sites, mixed-1000 took 23 s to its target, and 80% of a
 round was the wait for the leader's link. A member uploaded 107 KB per round, and downloaded 29 KB.
 
