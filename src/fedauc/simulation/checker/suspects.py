@@ -1,6 +1,7 @@
 """The members that a version must or may make suspects, and the terms that are then left out.
 
-The rules are those of docs/design/masking.md. Arrays by term have the shape [update_count, 2].
+The rules are those of docs/reference/formats-training.md.
+Arrays by term have the shape [update_count, 2].
 """
 
 from collections import Counter
