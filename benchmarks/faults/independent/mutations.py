@@ -81,7 +81,7 @@ MUTATIONS = {
         "member-quorum",
         "if self._known_quorum is not None and (has_reported >= self._known_quorum).all():",
         "if has_reported.sum() > 3:",
-        "--faults pause-members --seconds 40",
+        "--faults pause-members --member-processes 2 --seconds 60",
     ),
     "false-receipt": Mutation(
         "receipt",
@@ -89,7 +89,12 @@ MUTATIONS = {
         '_create_receipt(update, "accepted")',
         "--faults pause-members --seconds 40",
     ),
-    "model-for-outsider": Mutation("isolation", "return index, index >= 0", "return index, True"),
+    "model-for-outsider": Mutation(
+        "isolation",
+        "return index, index >= 0",
+        "return index, True",
+        "--faults kill-all --seconds 20",
+    ),
     "outdated-staged-job": Mutation(
         "metrics",
         "if staged.staging_digest == await asyncio.to_thread(compute_staging_digest, spec):",
