@@ -32,6 +32,13 @@ def test_required_job_counts_although_the_member_rejoined_it_after_the_version(t
     assert load_trained_rows(tmp_path, 82, 7).files == {"a"}
 
 
+def test_first_job_of_a_named_model_is_recorded_before_its_directory_exists(tmp_path):
+    state_directory = tmp_path / "models" / "mule"
+    save_trained_rows(state_directory, 1, 0, create_rows("a"))
+    assert (state_directory / "trained").is_dir()
+    assert load_trained_rows(state_directory, 5, 1).files == {"a"}
+
+
 def test_lost_damaged_or_unwritten_record_is_an_error(tmp_path, monkeypatch):
     assert not load_trained_rows(tmp_path, 5, 0).files  # A member that has never trained.
     save_trained_rows(tmp_path, 1, 0, create_rows("a"))

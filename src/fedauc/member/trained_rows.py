@@ -66,7 +66,6 @@ def save_trained_rows(state_directory: Path, job_id: int, version: int, rows: Tr
     directory = state_directory / TRAINED_DIRECTORY
     path = directory / f"{version:010d}-{job_id}"
     try:
-        directory.mkdir(exist_ok=True)
         if path.exists():  # The member has joined again, perhaps with other files.
             rows = _merge_rows([_read_file(path), rows])
         write_private_file(path, msgspec.msgpack.encode(rows))
