@@ -34,4 +34,29 @@ Neutralizing single values was not built: a bank with 0.05% of the rows has 12 s
 The same test now covers both classes. It removed two features there, and 20 rounds raised the test AUC from the network's .9310 to .9356. It removed none from instant_scams, cards-40k, rules-40k or bank_pilot.
 The test of the first version, `test_feature_is_not_used_if_members_lack_some_values_legitimate_rows`, became `..._rows_of_one_class`.
 
-**Left.** A member that leaves after the counting rounds is not covered. Neither is a member-specific column with at most 32 values, or the network's own use of such a column.
+## A test in every round
+
+That test misses a member that leaves after the counting rounds, and every column that is not counted. It also misses slow members, since those rounds wait for them.
+
+**It was also the cause of the divergence on `cards-1200k`.** Both of two all-honest jobs fell from a validation AUC of .921 to .883 and .886, after about 80 rounds. One bank with 12% of the rows lacks a column.
+The screen lowered that bank a little, so the column's missing bin had too few legitimate rows. Rules raised that bin's scores, and so the bank's coefficients, and the screen lowered it further.
+In four rounds, the bin's legitimate sum fell from 35,600 to 136. **Wrong guesses:** the network's constants, equal sentinel rows, and overlapping leaves that the step rows do not show.
+
+`trees/missing_rows.py` now compares the root's histograms with the step rows', in each round that lacks 2% of a class. It takes a column's cells in which one class has a significant deficit.
+If the step rows have five standard errors more of that class there than the mean of both classes' sums, the feature's residuals are set to 0 until a round is complete again.
+
+Cells are the test AUC and recall after 33 rounds, on the table and with the method above. The slow members hold 9% of the fraud rows and 12% of the legitimate rows.
+
+| | All present | 10% slow | The two largest leave in round 19 |
+|---|---|---|---|
+| Counts that do not wait | .9454; .364 | .9439; .355 | |
+| Counts that wait | .9451; .360 | .9429; .336 | .9414; .348 |
+| A test of three standard errors, which holds for one round | | .9436; .347 | |
+| **Five standard errors, which hold until a complete round** | | .9439; .358 | .9448; .358 |
+| The same, with half of the least deficit per cell | | .9440; .358 | |
+
+A result that holds for one round failed: correlated features took the residual, which then fell below the limit. Columns that identify members had 7 to 49 standard errors, and no other column over 3.5.
+Resumed from round 76 with the third row's test, the `cards-1200k` job stayed at .921, although the screen still removed the bank in every second round.
+On a table with one weak signal, a bank's departure cost .03 to .08 AUC within nine rounds, and now nothing (`tests/trees/test_missing_rows.py`).
+
+**Left.** The test's power follows the step rows: with 400 effective rows, a bank with 30% of a class had 3.9 standard errors. The network can still learn such a column.

@@ -33,7 +33,29 @@ whose shares were not separated. No three-site run has measured the time to the 
 ## Costs
 
 A counting round uploads about 2.6 MB per member, and the columns' increment has 1.3 MB. A job that discards its rules knows no rare merchant. Finer buckets show more precisely whether
-a known value had fraud, and the privacy fits were not repeated. A member that misses the counting rounds loses its merchants; those rounds should wait for it.
+a known value had fraud, and the privacy fits were not repeated.
+
+## Members that miss a counting round
+
+At first, these rounds waited for nobody, and a slow or absent member lost its merchants. They now wait, and `training/boosting/counting.py` postpones them.
+Cells are the report AUC of one run each, with three equal members whose only signal is their own merchants. The best possible is .875, and runs differ by about .004.
+
+| One member is | Waiting rounds, and postponement | Also one closed round |
+|---|---|---|
+| Present | .856 | .856 |
+| Slow | .863 | .863 |
+| Absent from before the stage until its fourth round | .862 | .862 |
+| Absent from the first counting round, for three rounds | .852 | .862 |
+| Absent from the last counting round | .849 | .861 |
+
+- **Rejected: counting again, or a sum of the late members alone.** Counts do not depend on the model. So two sums of one fold differ by exactly one member's values, with the noise of one row.
+- **Rejected: closed rounds until the member returns.** Each costs a full upload, and gains nothing if it never returns. Ordinary rounds gain meanwhile.
+- **The limit follows the absent share,** because so does the loss. A hostile member with 5% of the rows can postpone the counts by five rounds, and can cause no closed round.
+  Members that never reported, or that screening excluded, postpone nothing.
+- **Waiting alone lost quality with slow members.** The counts then showed no missing rows, so `card_bin` kept its columns, and the prompt rounds learned the slow banks' absence.
+  See [the test in every round](absent-members-in-rules.md#a-test-in-every-round).
+
+`test_member_that_misses_the_counting_rounds_keeps_its_merchants` passes unchanged, and moved from `tests/known_issues` to `tests/training/boosting/test_counting.py`.
 
 ## Larger steps, not adopted
 

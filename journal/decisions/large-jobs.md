@@ -68,7 +68,7 @@ Whole default jobs, with boosting, on one further seed:
 | cards-1200k | .8913, then .9139; .226 | .8852, then **.8964**; .219 |
 
 **On cards-1200k, the boosting stage diverged after four of five networks with these or similar constants, and after none of three earlier ones.** Its validation AUC fell from .912 to .871
-within eight rounds. The cause is unknown. Since 6bac81a5, a stage ends with its best rules. Three seeds then gave .9077, .9113 and .9115, against .9133 to .9139 with the earlier constants.
+within eight rounds. [The cause](absent-members-in-rules.md#a-test-in-every-round) was found later, and is not in these constants. Since 6bac81a5, a stage ends with its best rules. Three seeds then gave .9077, .9113 and .9115, against .9133 to .9139 with the earlier constants.
 So whole jobs gain only on card_window, the one table here with over 384 terms. The constants, and the limit of 64 units, therefore apply only to models of 385 to 768 terms.
 The other tables of this entry have their "Before" figures.
 

@@ -42,9 +42,10 @@ def test_boosting_finds_the_conjunctions(rounds):
     assert measure_auc(finish_ensemble(rounds[-1].ensemble, *draw_classes(seed=1))) > 0.93
 
 
-@pytest.mark.parametrize("noise_factor", [3, 30, 3000])
-def test_strong_noise_does_not_harm_the_network(noise_factor):
-    rounds = list(islice(run_boosting(RULE_FEATURES, *draw_classes(0), noise_factor), 30))
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("noise_factor", [3, 30, 100, 3000])
+def test_strong_noise_does_not_harm_the_network(noise_factor, seed):
+    rounds = list(islice(run_boosting(RULE_FEATURES, *draw_classes(seed), noise_factor, seed), 30))
     assert measure_auc(rounds[-1].ensemble) > measure_auc(rounds[0].ensemble) - 0.01
 
 

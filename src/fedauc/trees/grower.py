@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
@@ -17,6 +18,7 @@ from fedauc.trees.binning import create_columns, has_missing_bin
 from fedauc.trees.columns import FOLD_COUNT, NO_INPUT, CategoryColumn, Column, FeatureInputs
 from fedauc.trees.ensemble import Ensemble
 from fedauc.trees.leaf_values import compute_leaf_values
+from fedauc.trees.missing_rows import record_biased_columns, remove_biased_residuals
 from fedauc.trees.planning import create_request
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.rows import ScoredRows
@@ -44,6 +46,7 @@ MAX_PROBE_SHARE = 0.6  # A larger node resembles the root, and costs members as 
 PRIORITY_DECAY = 0.93  # Per round in the queue.
 MAX_ROUND_COUNT, MAX_ROUND_FRAUD_ROWS, ROUND_COUNT_EXPONENT = 150, 150_000, 0.35
 MIN_MEASURED_GAIN = 0.0003
+TOTAL_THRESHOLD = 3.0  # In standard deviations of the noise in the class totals' difference.
 NULL_GAIN = 10  # The squared z-score that the best of a probe's splits reaches by chance.
 CONSTANT_COLUMN = CategoryColumn(0, 0, NO_INPUT, 0, bytes(1), False)  # For a job without another.
 
@@ -54,6 +57,7 @@ class Growth(NamedTuple):
     is_finished: bool
     # The sums prove a recent gain. They have far more rows than the validation set.
     has_measured_gain: bool = False
+    has_uncounted_folds: bool = False  # If so, the columns of large vocabularies do not exist yet.
 
 
 def start_growth(
@@ -70,6 +74,8 @@ def start_growth(
         has_missing=no_flags,
         is_ordered=no_flags,
         is_splittable=no_flags,
+        feature_keys=np.empty(0, np.int32),
+        is_biased=no_flags,
         column_totals=np.empty(0),
         leaves=no_nodes,
         queue=no_nodes,
@@ -78,15 +84,18 @@ def start_growth(
     _add_columns(state, columns, is_splittable=True)
     _add_columns(state, digit_columns, is_splittable=False)
     increment = Ensemble(1.0, (*columns, *digit_columns))
-    return Growth(encode_state(state), increment, is_finished=False)
+    return Growth(encode_state(state), increment, False, has_uncounted_folds=bool(state.counts))
 
 
 def plan_round(
-    state: bytes, histograms: NDArray[np.floating], row_counts: tuple[float, float]
+    state: bytes,
+    histograms: NDArray[np.floating],
+    row_counts: tuple[float, float],
+    postpones_counts: bool = False,
 ) -> RoundRequest:
     """`histograms` is [2, len(GRID)], of the current scores. Each of its rows sums to 1."""
     grower = decode_state(state)
-    if grower.counts:
+    if grower.counts and not postpones_counts:
         return create_count_request(grower.counts, grower.round_index)
     return create_request(grower, histograms, row_counts)
 
@@ -98,22 +107,29 @@ def apply_sums(
     means: NDArray[np.floating],
     row_counts: tuple[float, float],
     noise_deviations: tuple[float, float] = (0, 0),
+    step_means: FloatArray | None = None,
 ) -> Growth:
     """`means` is [2, request.length], over the members' rows and the leader's `step_rows`.
 
-    `noise_deviations` are those of `means * row_counts`.
+    `noise_deviations` are those of `means * row_counts`. `step_means` are the step rows' alone, and
+    are given if the sums lack members.
     """
     grower = decode_state(state)
     class_sums = means * np.array(row_counts, float)[:, None]
-    if grower.counts:
+    if grower.counts and request.fold_index is not None:
         rows = [item.rows for item in step_rows]
         return _apply_counts(grower, grower.counts, rows, class_sums, noise_deviations)
     sums = _open_sums(request, class_sums, noise_deviations)
+    if step_means is None:
+        grower.is_biased[:] = False
+    else:
+        record_biased_columns(grower, request, sums, step_rows, step_means)
+        remove_biased_residuals(grower, request, sums)
     generator = grower.create_generator(1)
     values = compute_leaf_values(request, sums, step_rows, generator)
     is_kept = values != 0
     nodes = request.leaves.select_nodes(is_kept)
-    is_decaying = 0 < len(grower.gains) <= DECAY_ROUND_COUNT
+    is_decaying = not grower.counts and 0 < len(grower.gains) <= DECAY_ROUND_COUNT
     weight_change = is_decaying * (NETWORK_WEIGHT - 1) / DECAY_ROUND_COUNT
     grower.gains.append(_compute_gain(request, sums))
     increment = Ensemble(weight_change, nodes=nodes, values=values[is_kept].astype(np.float32))
@@ -134,11 +150,14 @@ def apply_sums(
     grower.round_index += 1
     is_finished = _is_finished(grower, row_counts[0])
     has_measured_gain = bool(np.mean(grower.gains[-TRIAL_ROUND_COUNT:]) > MIN_MEASURED_GAIN)
-    return Growth(encode_state(grower), increment, is_finished, has_measured_gain)
+    flags = is_finished, has_measured_gain, bool(grower.counts)
+    return Growth(encode_state(grower), increment, *flags)
 
 
 def _is_finished(state: GrowerState, fraud_row_count: float) -> bool:
     """Later gains are too small to measure, in the members' sums and in the validation rows."""
+    if state.counts:
+        return False
     if len(state.gains) >= TRIAL_ROUND_COUNT and not state.has_found_gain():
         return True
     size = min(fraud_row_count / MAX_ROUND_FRAUD_ROWS, 1)
@@ -146,17 +165,20 @@ def _is_finished(state: GrowerState, fraud_row_count: float) -> bool:
 
 
 def _add_columns(state: GrowerState, columns: Sequence[Column], is_splittable: bool) -> None:
-    """The state must have no nodes yet."""
-
     def extend_array(array: np.ndarray, values: Sequence[float]) -> np.ndarray:
         return np.append(array, np.array(values, array.dtype))
+
+    def extend_nodes(nodes: Candidates) -> Candidates:
+        return replace(nodes, column_gains=np.pad(nodes.column_gains, [(0, 0), (0, len(columns))]))
 
     state.last_bins = extend_array(state.last_bins, [column.get_last_bin() for column in columns])
     state.has_missing = extend_array(state.has_missing, list(map(has_missing_bin, columns)))
     state.is_ordered = extend_array(state.is_ordered, [column.is_ordered for column in columns])
     state.is_splittable = extend_array(state.is_splittable, [is_splittable] * len(columns))
+    state.feature_keys = extend_array(state.feature_keys, [c.min_input_width for c in columns])
+    state.is_biased = extend_array(state.is_biased, [False] * len(columns))
     state.column_totals = np.ones(len(state.last_bins))
-    state.leaves = state.queue = Candidates.create_roots(0, len(state.last_bins))
+    state.leaves, state.queue = extend_nodes(state.leaves), extend_nodes(state.queue)
 
 
 def _apply_counts(
@@ -169,12 +191,14 @@ def _apply_counts(
     counts.sums.append(sums[:, 1:].astype(np.float32))  # The root has the first coordinate.
     fraud, legitimate = (np.square(noise_deviations) + counts.noise_variances).tolist()
     counts.noise_variances, increment = (fraud, legitimate), Ensemble()
+    state.round_index += 1
     if len(counts.sums) == FOLD_COUNT:
+        # Rounds that lacked these columns do not count towards the stage's trial or its length.
+        state.round_index, state.gains = FOLD_COUNT, []
         columns, state.counts = create_statistic_columns(counts, step_rows), None
         _add_columns(state, columns, is_splittable=True)
         increment = Ensemble(columns=tuple(columns))
-    state.round_index += 1
-    return Growth(encode_state(state), increment, is_finished=False)
+    return Growth(encode_state(state), increment, False, has_uncounted_folds=bool(state.counts))
 
 
 def _open_sums(
@@ -186,7 +210,11 @@ def _open_sums(
     sums[:, : 2 * leaf_count : 2] /= scales[:leaf_count]
     sums[:, 2 * leaf_count :] /= scales[leaf_count:].repeat(np.diff(probe_starts))
     totals = sums[:, probe_starts[0] : probe_starts[1]].sum(axis=1) / request.segment_counts[0]
-    totals = totals.clip(1e-9)
+    # A difference that the noise explains would give every leaf a residual of the same sign.
+    cell_count, segment_count = probe_starts[1] - probe_starts[0], request.segment_counts[0]
+    error = np.hypot(*noise_deviations) * cell_count**0.5 / scales[leaf_count] / segment_count
+    shrinkage = max(1 - (TOTAL_THRESHOLD * error) ** 2 / (np.ptp(totals) ** 2 + 1e-9), 0)
+    totals = (totals.mean() + shrinkage * (totals - totals.mean())).clip(error + 1e-9)
     factors = totals.mean() / totals
     fraud, legitimate = sums * factors[:, None]
     noise_variances = np.square(factors * noise_deviations).sum() / scales**2

@@ -69,10 +69,12 @@ class GrowerState(msgspec.Struct, kw_only=True):
     format_version: int = FORMAT_VERSION
     seed: int
     round_index: int = 0
-    last_bins: np.ndarray  # This array and the next four are by column.
+    last_bins: np.ndarray  # This array and the next six are by column.
     has_missing: np.ndarray
     is_ordered: np.ndarray
     is_splittable: np.ndarray
+    feature_keys: np.ndarray  # Equal for the columns of one feature.
+    is_biased: np.ndarray  # See `missing_rows.py`.
     column_totals: np.ndarray  # The gains of all splits so far.
     leaves: Candidates  # The children of the last round's splits. They have no values yet.
     queue: Candidates

@@ -1,8 +1,8 @@
 """Columns for large vocabularies, from all members' counts of each hashed value.
 
 Invariant: a row that enters the sums gets a rare value's bins from the other folds' counts, so they
-do not depend on its own label. The stage's first rounds count one fold each. Their requests have
-the ordinary form: three columns hold a code's digits, and each probe fixes the first two.
+do not depend on its own label. A counting round counts one fold. Its request has the ordinary
+form: three columns hold a code's digits, and each probe fixes the first two.
 """
 
 from collections.abc import Sequence

@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import zstandard
 from numpy.typing import NDArray
@@ -51,6 +52,23 @@ class PayloadFiles:
             return file.read(length)
 
 
+class _Request(msgspec.Struct):
+    fold_index: int | None = None
+
+
+class _Broadcast(msgspec.Struct):
+    request: bytes = b""  # Only a boosting round has one.
+
+
+def _is_counting_round(broadcast: bytes) -> bool:
+    request = msgspec.msgpack.decode(broadcast, type=_Broadcast).request
+    if not request:
+        return False
+    return (
+        msgspec.msgpack.decode(zstandard.decompress(request), type=_Request).fold_index is not None
+    )
+
+
 class PayloadChecker:
     """Receives every version of one job, in order."""
 
@@ -59,7 +77,7 @@ class PayloadChecker:
         self._gradient_norms, self._broadcast = snapshot.gradient_norms, snapshot.broadcast
         self._is_waiting_round = snapshot.is_waiting_round
         self._violations = violations
-        self._suspects = SuspectTracker()
+        self._suspects, self._has_closed_count = SuspectTracker(), False
         self._pool: dict[int, NDArray[np.int64]] = {}  # Each entry's scoring version, newest first.
 
     def check_version(
@@ -76,7 +94,12 @@ class PayloadChecker:
         member_count = len(member_weights.values)
         is_dominated = member_weights.find_dominated_classes(member_indexes)
         is_dominated &= not self._is_waiting_round
+        lacks_members = member_weights.values.any(axis=1).sum() > class_weights.any(axis=1).sum()
         try:
+            # Once in a job, a counting round may stay closed until absent members return.
+            may_close = lacks_members and not self._has_closed_count
+            if may_close and not any(record.masking.levels) and _is_counting_round(self._broadcast):
+                is_dominated[:] = self._has_closed_count = True
             payloads = [
                 masked_sum.unmask_payload(*fields, update.base_version, encoded_length)
                 for update, fields in zip(record.updates, sent, strict=True)

@@ -16,6 +16,7 @@ from fedauc.algorithms.comparison import compare_auc, compute_shares_below
 from fedauc.algorithms.model import Model
 from fedauc.masking.codec import MIN_GRADIENT_NORM
 from fedauc.masking.summaries import Summaries
+from fedauc.training.boosting.counting import CountingSchedule, create_counting_schedule
 from fedauc.training.boosting.protection import (
     BoostingPlanner,
     BoostingProblem,
@@ -62,6 +63,7 @@ class BoostingState(msgspec.Struct):
     network_validation: Validation  # Of the network's last version.
     rule_count: int = 0
     best_increment_count: int = 0  # Of the version with the highest of `schedule.aucs`.
+    counting: CountingSchedule | None = None  # None once all folds are counted.
 
 
 class StageInputs(NamedTuple):
@@ -107,9 +109,10 @@ class BoostingTrainer:
         """Return the network's last version as the base of the first boosting round."""
         self._tables.discard_newest_frame()
         excluded = [item for item in network_snapshot.findings if item.action == "excluded"]
+        if counting := self._state.counting:  # The network stage ends with a waiting round.
+            counting.record_round(self._planner.participation, is_waiting_round=True)
         self._plan_round([item.member_index for item in excluded])
-        norms = np.linalg.norm(self.create_problem().step_means, axis=1).clip(MIN_GRADIENT_NORM)
-        return self._add_next_round(network_snapshot, (float(norms[0]), float(norms[1])))
+        return self._add_next_round(network_snapshot, self._estimate_gradient_norms())
 
     def create_reference_tasks(self, max_task_count: int) -> list[bytes]:
         return []
@@ -146,21 +149,30 @@ class BoostingTrainer:
         has_screener: bool,
         generator: np.random.Generator,
     ) -> PlannedSum[PreparedHistograms]:
-        return self._planner.plan_sum(
-            prepared, summaries, key_indexes, has_screener, generator, self._is_waiting_round()
-        )
+        counting, participation = self._state.counting, self._planner.participation
+        is_closed = bool(counting and counting.must_close(participation, summaries.member_indexes))
+        arguments = prepared, summaries, key_indexes, has_screener, generator
+        return self._planner.plan_sum(*arguments, self._is_waiting_round(), is_closed)
 
     def apply_step(
         self, planned: PlannedSum[PreparedHistograms], prepared_step: None, opened: OpenedSum
     ) -> BoostingStep:
         state, screened = self._state, self._planner.screen_sum(planned, opened, self._version)
         new_rules, is_gaining, has_measured_gain = Ensemble(), True, False
+        if state.counting:
+            participation, is_closed = self._planner.participation, planned.lacks_members
+            state.counting.record_round(participation, self._is_waiting_round(), is_closed)
         if screened.has_both_classes:
             means = self._planner.compute_class_means(planned, screened.aggregate)
-            request = planned.prepared.problem.request
-            growth = apply_sums(state.growth, request, self._step.blocks, *means)
+            problem = planned.prepared.problem
+            step_means = problem.step_means if self._planner.lacks_rows() else None
+            growth = apply_sums(
+                state.growth, problem.request, problem.step_rows, *means, step_means
+            )
             state.growth, new_rules = growth.state, growth.increment
             is_gaining, has_measured_gain = not growth.is_finished, growth.has_measured_gain
+            if not growth.has_uncounted_folds:
+                state.counting = None
         self._increments += (msgspec.msgpack.encode(Increment(encode_ensemble(new_rules))),)
         state.rule_count += len(new_rules.values)
         outcome = screened.has_both_classes, planned.has_same_members, is_gaining
@@ -186,9 +198,10 @@ class BoostingTrainer:
         pool.add_segment(self._version, screened.segment)
         for scores in (self._step, self._validation, self._probe):
             scores.add_increments(self._increments[-1:])
+        has_counted = self._requests_counts()
         self._plan_round(screened.decision.excluded_members.tolist())
         validation = self._create_validation(step)
-        if self._state.rule_count and screened.has_both_classes:
+        if self._state.rule_count and screened.has_both_classes and not self._state.counting:
             self._state.schedule.aucs.append(validation.auc)
             if validation.auc == max(self._state.schedule.aucs):
                 self._state.best_increment_count = len(self._increments)
@@ -208,9 +221,10 @@ class BoostingTrainer:
             validation=validation,
             rule_count=self._state.rule_count,
         )
-        snapshot = self._add_next_round(
-            screened.record_outcome(snapshot), snapshot.gradient_norms, screened.has_both_classes
-        )
+        norms, is_measured = snapshot.gradient_norms, screened.has_both_classes
+        if has_counted != self._requests_counts():
+            norms, is_measured = self._estimate_gradient_norms(), True
+        snapshot = self._add_next_round(screened.record_outcome(snapshot), norms, is_measured)
         if step.final_ensemble is None:
             return snapshot
         return msgspec.structs.replace(
@@ -223,7 +237,17 @@ class BoostingTrainer:
         )
 
     def _is_waiting_round(self) -> bool:
-        return self._state.schedule.is_waiting_round() or self._planner.needs_late_members()
+        is_scheduled = self._requests_counts() or self._state.schedule.is_waiting_round()
+        return is_scheduled or self._planner.needs_late_members()
+
+    def _requests_counts(self) -> bool:
+        request = decode_request(decode_boosting_broadcast(self._broadcast).request)
+        return request.fold_index is not None
+
+    def _estimate_gradient_norms(self) -> tuple[float, float]:
+        """Return the step rows' norms, for a request of another kind than the last one."""
+        norms = np.linalg.norm(self.create_problem().step_means, axis=1).clip(MIN_GRADIENT_NORM)
+        return float(norms[0]), float(norms[1])
 
     def _select_rules(self) -> Ensemble:
         """Return all rules, or the best version's if later ones have clearly lowered the AUC."""
@@ -258,7 +282,9 @@ class BoostingTrainer:
         )
         histograms = self._tables.histograms.astype(np.float64)
         noise = decode_boosting_broadcast(self._broadcast).sum_noise if self._broadcast else None
-        request = plan_round(self._state.growth, histograms, planner.weigh_sources(noise)[1])
+        counting, row_counts = self._state.counting, planner.weigh_sources(noise)[1]
+        postpones_counts = bool(counting and counting.is_postponed)
+        request = plan_round(self._state.growth, histograms, row_counts, postpones_counts)
         round_index = self._version - self._plan.start_version
         broadcast = planner.create_broadcast(round_index, request, step_rows)
         self._broadcast = msgspec.msgpack.encode(broadcast)
@@ -323,6 +349,8 @@ def start_boosting(
         network_state.learner.score_tables,
         snapshot.validation,
     )
+    if growth.has_uncounted_folds:
+        state.counting = create_counting_schedule(schedule.round_limit)
     increment = Increment(encode_ensemble(growth.increment), snapshot.weights)
     increments = (msgspec.msgpack.encode(increment),)
     trainer = BoostingTrainer(inputs, version, state, b"", pool, increments)

@@ -118,6 +118,11 @@ class Participation:
             multipliers *= self._members["is_present"]
         return np.asarray(multipliers @ self.class_weights)
 
+    def compute_accepted_share(self, member_indexes: list[int]) -> float:
+        """Return the members' larger share of a class's declared rows that screening accepts."""
+        weights = self.get_declared_rows()[0] * (1 - self.get_removed_shares())[:, None]
+        return float((weights[member_indexes].sum(axis=0) / weights.sum(axis=0).clip(1)).max())
+
     def encode_state(self) -> bytes:
         return self._members.tobytes()
 

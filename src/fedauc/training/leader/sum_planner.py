@@ -74,7 +74,7 @@ class PlannedSum(NamedTuple, Generic[Prepared]):
     plan: SumPlan
     screening_request: bytes  # For `Engine.screen_products`.
     has_same_members: bool  # As the previous round.
-    is_dominated: bool  # A class stays closed, because it lacks the members that would hide one.
+    lacks_members: bool  # A class stays closed because members are absent.
     has_suspect_scores: NDArray[np.bool_]  # By update.
 
 
@@ -133,6 +133,12 @@ class SumPlanner(ABC, Generic[Prepared]):
         """Return whether a round must wait for slow members, so that no sum is one member's."""
         return bool(self.participation.find_dominated_classes(self._late_members).any())
 
+    def lacks_rows(self) -> bool:
+        """Return whether absent or screened members hold a noticeable share of a class."""
+        accepted = self.participation.count_accepted_rows(is_present_only=True)
+        totals = self.participation.compute_class_totals()
+        return bool((accepted < (1 - NEGLIGIBLE_SHARE) * totals).any())
+
     def compute_class_totals(self) -> tuple[float, float]:
         """Return the totals from which the next round's batch sizes follow."""
         totals = self.participation.compute_class_totals().tolist()
@@ -156,7 +162,9 @@ class SumPlanner(ABC, Generic[Prepared]):
         has_screener: bool,
         generator: np.random.Generator,
         is_waiting_round: bool,
+        is_closed: bool = False,
     ) -> PlannedSum[Prepared]:
+        """`is_closed` keeps both classes closed. Otherwise, only one that a member dominates."""
         rules, member_indexes = prepared.rules, summaries.member_indexes
         changed_share = self.participation.record_updates(member_indexes, summaries.row_counts)
         class_weights = self.participation.class_weights[member_indexes]
@@ -183,7 +191,7 @@ class SumPlanner(ABC, Generic[Prepared]):
             generator,
             self._settings.min_sum_rows,
             is_suspect=is_suspect,
-            is_closed=is_dominated,
+            is_closed=is_dominated | is_closed,
         )
         plan = add_noise_terms(plan, summaries.row_counts, deviations, self._settings.sum_noise)
         updates = RoundUpdates(
@@ -203,8 +211,9 @@ class SumPlanner(ABC, Generic[Prepared]):
         has_same_members = changed_share < NEGLIGIBLE_SHARE
         is_unmasked = summaries.batch_sizes >= MIN_GROUP_ROWS
         has_suspect_scores = self.screening.find_score_suspects(updates, is_unmasked)
+        lacks_members = is_closed or bool(is_dominated.any())
         return PlannedSum(
-            prepared, plan, request, has_same_members, bool(is_dominated.any()), has_suspect_scores
+            prepared, plan, request, has_same_members, lacks_members, has_suspect_scores
         )
 
     def screen_sum(
@@ -224,7 +233,7 @@ class SumPlanner(ABC, Generic[Prepared]):
         )
         needs_batch_limits = bool((is_oversized & ~self._has_batch_limits).any())
         self._has_batch_limits |= is_oversized
-        is_deferred = lacks_noise or needs_batch_limits or planned.is_dominated
+        is_deferred = lacks_noise or needs_batch_limits or planned.lacks_members
         is_closed = is_deferred and not opened_levels.any()
         is_plausible = is_closed or (
             # A sum that wrapped around has no coefficients.

@@ -1,0 +1,107 @@
+"""The rounds that count a large vocabulary include slow members, and those that return soon."""
+
+from itertools import islice, pairwise
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fedauc.client.jobs import counted_values
+from fedauc.training.contract.boosting_broadcast import decode_boosting_broadcast
+from fedauc.trees.columns import FOLD_COUNT
+from fedauc.trees.request import decode_request
+from testing.boosted_jobs import create_settings
+from testing.in_process import load_consortium, run_rounds
+
+MEMBER_COUNT, NETWORK_ROUND_COUNT = 3, 3
+SETTINGS = create_settings(rounds=NETWORK_ROUND_COUNT + 30, boosting_rounds=30)
+
+
+def create_table(seed, region, class_row_count):
+    """Each region has its own 6,000 merchants, and all of its fraud rows are at 1,500 of them."""
+    generator, labels = np.random.default_rng([seed, region]), np.arange(2 * class_row_count) % 2
+    merchants = generator.integers(6000, size=len(labels))
+    merchants[1::2] %= 1500
+    names = np.char.add(f"shop {region} ", merchants.astype(str))
+    amounts = generator.normal(size=len(labels))
+    return pa.table({"amount": amounts, "merchant": names, "label": labels})
+
+
+@pytest.fixture(scope="module")
+def consortium(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("regions")
+    tables = [create_table(0, region, 1000) for region in range(MEMBER_COUNT)]
+    pq.write_table(pa.concat_tables(tables), directory / "holdout.parquet")
+    (directory / "members").mkdir()
+    for region in range(MEMBER_COUNT):
+        path = directory / "members" / f"member_{region:04d}.parquet"
+        pq.write_table(create_table(1, region, 12_000), path)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(counted_values, "MIN_FRAUD_CEILING", 0)
+        consortium = load_consortium(directory, SETTINGS)
+    assert not consortium.lookup_inputs
+    return consortium
+
+
+def list_counting_rounds(results):
+    """Return the fold index and the result of each counting round, up to the last fold's sum."""
+    rounds = []
+    for base, result in pairwise(results):
+        if not base.snapshot.increment_count:
+            continue
+        request = decode_request(decode_boosting_broadcast(base.snapshot.broadcast).request)
+        if request.fold_index is not None:
+            assert base.snapshot.is_waiting_round
+            rounds.append((request.fold_index, result))
+            if request.fold_index == FOLD_COUNT - 1 and result.trace.levels.any():
+                break
+    return rounds
+
+
+def list_opened_folds(rounds):
+    return [(index, len(item.member_indexes)) for index, item in rounds if item.trace.levels.any()]
+
+
+def test_member_that_misses_the_counting_rounds_keeps_its_merchants(consortium):
+    outages = {0: range(NETWORK_ROUND_COUNT, NETWORK_ROUND_COUNT + 3)}
+    *_, complete = run_rounds(consortium, SETTINGS, evaluation_interval=100)
+    *_, interrupted = run_rounds(consortium, SETTINGS, outages=outages, evaluation_interval=100)
+    assert interrupted.metrics.auc >= complete.metrics.auc - 0.005
+
+
+@pytest.mark.parametrize("length", [1, 5])
+@pytest.mark.parametrize("start", range(NETWORK_ROUND_COUNT - 1, NETWORK_ROUND_COUNT + FOLD_COUNT))
+def test_each_fold_is_opened_once_with_every_member(consortium, start, length):
+    faults = {"outages": {0: range(start, start + length)}, "slow_members": [1]}
+    rounds = list_counting_rounds(run_rounds(consortium, SETTINGS, **faults))
+    assert list_opened_folds(rounds) == [(index, MEMBER_COUNT) for index in range(FOLD_COUNT)]
+
+
+@pytest.mark.parametrize("period", [1, 2, 3])
+def test_member_cannot_stall_the_counts(consortium, period):
+    outages = {0: range(NETWORK_ROUND_COUNT, SETTINGS.rounds, period)}
+    rounds = list_counting_rounds(run_rounds(consortium, SETTINGS, outages=outages))
+    assert [index for index, _ in list_opened_folds(rounds)] == list(range(FOLD_COUNT))
+    assert len(rounds) == FOLD_COUNT + 1
+    assert rounds[-1][1].version <= NETWORK_ROUND_COUNT + len(rounds) + SETTINGS.boosting_rounds / 5
+
+
+def test_stage_without_a_gain_before_its_counts_still_learns_merchants(consortium):
+    settings = create_settings()
+    start = next(
+        item.version for item in run_rounds(consortium, settings) if item.snapshot.increment_count
+    )
+    outages = {0: range(start, start + 16)}
+    *_, last = islice(run_rounds(consortium, settings, outages=outages), start + 30)
+    assert last.metrics.auc > 0.85  # The best possible is 0.875.
+
+
+def test_new_leader_continues_postponed_counts(consortium):
+    outages = {0: range(NETWORK_ROUND_COUNT + 1, NETWORK_ROUND_COUNT + 4)}
+    expected, actual = (
+        list_counting_rounds(run_rounds(consortium, SETTINGS, outages=outages, resumes=resumes))
+        for resumes in (False, True)
+    )
+    assert len(expected) == FOLD_COUNT + 1
+    assert [item.snapshot for _, item in actual] == [item.snapshot for _, item in expected]
