@@ -24,3 +24,15 @@ Tuning `malloc` had no effect.
 on real replicas or in process. Shorter jobs would weaken those tests.
 
 A change of the protocol makes the stored seeds stale. That costs only time: one such seed added 114 s.
+
+## Release 0.5.0
+
+One run each, with 32 vCPUs and a load of 45 to 95, which inflates the CPU time.
+
+| Command | Commit | Tests | Workers | Wall time | CPU-minutes |
+|---|---|---|---|---|---|
+| The whole suite | 038999c1 | 6,737 | 10 | 29 min | 123 |
+| `make test-fast` | This entry's | 3,758 | 8 | 3 min 7 s | 10.4 |
+
+`make test-fast` omits the modules that used over 10 s in the first run. Its CPU time is 78 s for each of 8 cores.
+The whole suite no longer fits two cores in 15 minutes.
