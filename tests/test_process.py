@@ -34,3 +34,31 @@ def test_member_check_disables_core_dumps_before_it_reads_anything(tmp_path):
     command = [sys.executable, "-c", MEMBER_CHECK_PROGRAM]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
     assert result.stdout.split() in (["1", "1"], ["0", "0"])
+
+
+GARBAGE_PROGRAM = """
+import asyncio, gc, weakref
+from fedauc import process
+
+class Cycle:
+    pass
+
+async def count_freed_cycles():
+    freed = asyncio.Queue()
+    for _ in range(2):
+        cycle = Cycle()
+        cycle.reference = cycle
+        weakref.finalize(cycle, freed.put_nowait, None)
+        gc.collect()  # Moves it to the oldest generation.
+        del cycle
+        await asyncio.wait_for(freed.get(), 20)
+        print("freed")
+
+process.FULL_COLLECTION_INTERVAL_SECONDS = 0.05
+process.run_service(count_freed_cycles())
+"""
+
+
+def test_idle_service_frees_old_reference_cycles():
+    result = subprocess.run([sys.executable, "-c", GARBAGE_PROGRAM], capture_output=True, text=True)
+    assert result.stdout.split() == ["freed"] * 2

@@ -15,6 +15,7 @@ from typing import Any
 import uvloop
 
 MAX_OPEN_FILES = 65_536
+FULL_COLLECTION_INTERVAL_SECONDS = 3600.0
 
 
 class _JsonFormatter(logging.Formatter):
@@ -55,6 +56,16 @@ async def run_concurrently(*awaitables: Awaitable[object]) -> None:
         await asyncio.gather(*tasks, return_exceptions=True)
 
 
+def _schedule_full_collections() -> None:
+    """Free old reference cycles, such as closed connections and a previous generation's replica.
+
+    Python starts a full collection only after the heap has grown by millions of objects.
+    """
+    loop = asyncio.get_running_loop()
+    loop.call_later(FULL_COLLECTION_INTERVAL_SECONDS, gc.collect)
+    loop.call_later(FULL_COLLECTION_INTERVAL_SECONDS, _schedule_full_collections)
+
+
 def run_service(main: Coroutine[Any, Any, None]) -> None:
     """Run `main` until it ends or the process gets SIGTERM or SIGINT. Logs are JSON on stderr."""
     handler = logging.StreamHandler()
@@ -74,6 +85,7 @@ def run_service(main: Coroutine[Any, Any, None]) -> None:
 
     async def run_until_signal() -> None:
         task = asyncio.create_task(main)
+        _schedule_full_collections()
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
         with suppress(asyncio.CancelledError):

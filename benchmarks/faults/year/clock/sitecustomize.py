@@ -34,6 +34,7 @@ _OVERRIDES: dict[str, dict[str, Any]] = {
     "fedauc.member.renewal": {"CHECK_INTERVAL_SECONDS": 0.2, "REQUEST_INTERVAL_SECONDS": 0.2},
     "fedauc.coordinator.monitoring.contacts": {"REFRESH_SECONDS": 0.2},
     "fedauc.coordinator.api.erasure": {"MAX_RETENTION_INTERVAL_SECONDS": 1.0},
+    "fedauc.process": {"FULL_COLLECTION_INTERVAL_SECONDS": 5.0},
     "fedauc.coordinator.replica": {"SUMMARY_CACHE_SIZE": 8},
 }
 
@@ -47,7 +48,9 @@ def _exec_and_patch_module(loader: SourceFileLoader, module: ModuleType) -> None
     if module.__name__.startswith("fedauc.pki.") and fields.get("datetime") is datetime.datetime:
         fields["datetime"] = _Datetime
     if module.__name__ == "fedauc.replication.service":
-        fields["StoreLimits"] = partial(fields["StoreLimits"], cache_bytes=1 << 20)
+        fields["StoreLimits"] = partial(
+            fields["StoreLimits"], cache_bytes=1 << 20, cached_segment_count=2
+        )
 
 
 def _load_authority(context: ssl.SSLContext, *arguments: Any, **options: Any) -> None:
