@@ -1,4 +1,4 @@
-"""The operator's year. Each command that changes anything is a code block of the manual."""
+"""The operator's year. After the setup, each command that changes anything is in the runbook."""
 
 import json
 import shutil
@@ -46,10 +46,10 @@ def remove_bank(consortium: Consortium, name: str) -> None:
 
 
 def replace_replica(consortium: Consortium) -> None:
-    enrollment, change = read_blocks("changing-replicas.md", "Replace a lost disk or machine")[:2]
+    enrollment, change = read_blocks("runbook.md", "A replica is lost")
     consortium.stop_service(consortium.replica_directories[1])
     shutil.rmtree(consortium.replica_directories[1])
-    run_script(enrollment)
+    run_script(enrollment, REPLICA_ID=1)
     consortium.replica_directories[1] = Path("replacement-1")
     consortium.start_replica(Path("replacement-1"))
     run_script(f"{change.strip()} --timeout {TIMEOUT_SECONDS}")
@@ -57,10 +57,9 @@ def replace_replica(consortium: Consortium) -> None:
 
 def renew_certificates(consortium: Consortium) -> None:
     """Members renew themselves. The warning of the daily commands asks for the others."""
-    (command,) = read_blocks("certificates.md", "Renew a certificate")
-    run_script(command.replace("south-bank", "admin --role operator"))
+    run_section("A certificate expires", NAME="admin", ROLE="operator")
     for replica_id, directory in enumerate(consortium.replica_directories):
-        run_script(command.replace("south-bank", f"{replica_id} --role replica"))
+        run_section("A certificate expires", NAME=replica_id, ROLE="replica")
         if (source := Path(f"consortium/replicas/{replica_id}")) != directory:
             shutil.copy(source / "certificate.pem", directory)
 
@@ -147,12 +146,19 @@ def run_year(consortium: Consortium, day_step: int) -> dict[str, object]:
     for name, value in last.items():
         factor = MAX_MEMORY_GROWTH if name.endswith("megabytes") else MAX_DESCRIPTOR_GROWTH
         assert value <= factor * first[name], (name, [usage[name] for usage in usages.values()])
+    starts = range(DAY_COUNT % LAST_DAY_COUNT + 1, DAY_COUNT, LAST_DAY_COUNT)
+    periods = [range(start, start + LAST_DAY_COUNT) for start in starts]
     return {
         "job_count": len(jobs),
         "promotion_count": sum(job["promotion"]["is_promoted"] for job in jobs),
         "renewal_day": renewal_days[0],
         f"peak_until_day_{WARM_DAY}": first,
-        f"minimum_of_last_{LAST_DAY_COUNT}_days": last,
+        f"minimum_of_each_{LAST_DAY_COUNT}_days": {
+            name: [
+                min(usage[name] for key, usage in usages.items() if key in days) for days in periods
+            ]
+            for name in first
+        },
         "last_day": usages[day],
     }
 

@@ -1,16 +1,20 @@
 """`fedauc members`, expiry warnings and renewals, on a running cluster."""
 
 import json
+import ssl
 import subprocess
 import sys
 import time
-from contextlib import contextmanager
+from base64 import b64encode
+from contextlib import closing, contextmanager
 from datetime import timedelta
+from http.client import HTTPSConnection
 
 import pytest
 
 from fedauc import __version__
 from fedauc.deployment.applicants import Applicant
+from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.provisioning import enroll_applicants, enroll_members
 from fedauc.pki.certificates import Credentials
 from testing.credentials import copy_credentials
@@ -53,6 +57,18 @@ def get_member(cluster, name):
 
 def list_warnings(cluster):
     return {item.role: item.warning for item in cluster.get_leader().certificate_expiries}
+
+
+def read_expiry_metric(cluster):
+    directory = cluster.directory / "operator"
+    port = load_operator_config(directory).replicas[cluster.get_leader().replica_id].dashboard_port
+    password = (directory / "dashboard-password").read_text().strip()
+    headers = {"Authorization": f"Basic {b64encode(f'viewer:{password}'.encode()).decode()}"}
+    context = ssl.create_default_context(cafile=directory / "dashboard-ca.pem")
+    with closing(HTTPSConnection("127.0.0.1", port, context=context)) as connection:
+        connection.request("GET", "/metrics", headers=headers)
+        text = connection.getresponse().read().decode()
+    return float(text.split('fedauc_first_expiry_timestamp_seconds{role="member"}')[1].split()[0])
 
 
 def enroll_for_20_days(cluster, role, name):
@@ -98,6 +114,7 @@ def test_submission_renews_connected_and_absent_members_and_retires_their_keys(c
     with run_member(cluster, "present"):
         wait_until(lambda: get_member(cluster, "present").renewal == "requested")
         assert "on: absent, present; see `fedauc members`" in cluster.run_command("status").stdout
+        assert read_expiry_metric(cluster) == get_member(cluster, "absent").expires_at
         run_job(cluster)
         wait_until(lambda: not get_member(cluster, "present").renewal)
         assert get_member(cluster, "present").expires_at > time.time() + 89 * DAY_SECONDS
@@ -106,6 +123,7 @@ def test_submission_renews_connected_and_absent_members_and_retires_their_keys(c
         assert get_member(cluster, "absent").renewal == "signed"
         with run_member(cluster, "absent"):
             wait_until(lambda: not list_warnings(cluster)["member"])
+            assert read_expiry_metric(cluster) > time.time() + 89 * DAY_SECONDS
             job = cluster.submit_job(rounds=100_000)
             wait_until(lambda: {"absent", "present"} <= list_reporting_members(cluster))
             cluster.client.cancel_job(job.job_id)
