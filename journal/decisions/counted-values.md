@@ -27,7 +27,7 @@ networks already differed by .0025. The limit of 150,000 lies between these size
 
 ## Result
 
-[docs/design/boosting.md](../../docs/design/boosting.md#quality) has whole jobs of b48a779d, which exceed pooled LightGBM on all five seeds. They include the new network constants, screens and queue of children,
+[docs/design/boosting.md](../../docs/benchmarks/results.md#model-quality) has whole jobs of b48a779d, which exceed pooled LightGBM on all five seeds. They include the new network constants, screens and queue of children,
 whose shares were not separated. No three-site run has measured the time to the target since.
 
 ## Costs
