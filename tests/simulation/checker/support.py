@@ -76,33 +76,40 @@ class History:
         self.replace_record(record, snapshot=msgspec.structs.replace(record.snapshot, **changes))
 
 
-def record_history(row_counts=ROW_COUNTS, pool_capacity=4000, row_ceilings=None, **settings):
-    """Return four versions and a cancellation. Each event takes one second."""
-    events, payloads = [], []
+class MemoryRecorder(Recorder):
+    """Keeps the events and payloads in lists. Each event takes one second."""
 
-    def store_payload(payload):
-        payloads.append(payload)
-        return "", len(payloads) - 1, len(payload)
+    def __init__(self):
+        self.events, self.payloads = [], []
+        super().__init__(self.events.append, itertools.count().__next__, self._append_payload)
 
-    def start_member(member):
+    def start_member(self, member):
         member.disconnect()
         member.session = RecordedSession(
-            member.name, lambda _, data: member.send(data), recorder, **system.session_options
+            member.name, lambda _, data: member.send(data), self, **member.system.session_options
         )
         member.connect()
+
+    def _append_payload(self, payload):
+        self.payloads.append(payload)
+        return "", len(self.payloads) - 1, len(payload)
+
+
+def record_history(row_counts=ROW_COUNTS, pool_capacity=4000, row_ceilings=None, **settings):
+    """Return four versions and a cancellation."""
+    recorder = MemoryRecorder()
 
     def send_extra_update(member, update):
         recorder.record_sent(member.name, 0, update, member.session.get_mask_key())
         member.send(update)
         system.run_until_idle()
 
-    recorder = Recorder(events.append, itertools.count().__next__, store_payload)
     system = System(row_counts)
     if row_ceilings:
         set_ceilings(system, row_ceilings)
     members = system.members
     for member in members:
-        start_member(member)
+        recorder.start_member(member)
     system.start_job(rounds=10, max_score_age=3, pool_capacity=pool_capacity, **settings)
     system.send_updates()
 
@@ -117,7 +124,7 @@ def record_history(row_counts=ROW_COUNTS, pool_capacity=4000, row_ceilings=None,
     system.run_until_idle(1)
 
     # Version 3: member 1 restarts, and member 2 first sends a malformed payload.
-    start_member(members[1])
+    recorder.start_member(members[1])
     send_extra_update(members[2], Update(1, 2, b"malformed", members[2].updates[-1].helper_key))
     members[5].send_update()  # Expires.
     members[5].connect()
@@ -126,9 +133,11 @@ def record_history(row_counts=ROW_COUNTS, pool_capacity=4000, row_ceilings=None,
 
     state = system.coordinator.get_model().state
     auc = system.list_records()[-1].metrics.auc
-    events.append(VersionObserved(recorder.get_time(), 1, state.version, state.digest.hex(), auc))
+    recorder.events.append(
+        VersionObserved(recorder.get_time(), 1, state.version, state.digest.hex(), auc)
+    )
     system.send_updates([3])
     system.run_until_idle(3)
     system.coordinator.abort_job(1, "cancelled", "")
     system.run_until_idle()
-    return History(events, system.log.entries, payloads)
+    return History(recorder.events, system.log.entries, recorder.payloads)

@@ -2,7 +2,6 @@
 
 import copy
 import dataclasses
-import itertools
 
 import msgspec
 import numpy as np
@@ -14,12 +13,12 @@ from fedauc.protocol.operator_messages import ManualPromotion
 from fedauc.protocol.promoted_model import encode_stored_model
 from fedauc.rounds.state.records import VersionPromoted, encode_record
 from fedauc.simulation.checker.events import ModelFileWritten, ModelReceived
-from fedauc.simulation.recording import RecordedSession, Recorder, summarize_model
+from fedauc.simulation.recording import summarize_model
 from fedauc.training.contract.increments import Increment
 from fedauc.training.holdout.chunks import Part, encode_holdout_chunks
 from fedauc.trees.ensemble import decode_ensemble, encode_ensemble
 from tests.rounds.harness import System
-from tests.simulation.checker.support import History
+from tests.simulation.checker.support import History, MemoryRecorder
 
 NETWORK_VERSION, LAST_VERSION = 3, 11
 MIDDLE_VERSION = NETWORK_VERSION + 5  # It stores two of its six increments.
@@ -35,24 +34,11 @@ def draw_class_rows(seed, row_count=600):
 @pytest.fixture(scope="module")
 def recorded_job():
     """Return the history of a job with a failover, and each version's model."""
-    events, payloads = [], []
-
-    def store_payload(payload):
-        payloads.append(payload)
-        return "", len(payloads) - 1, len(payload)
-
-    def start_member(member):
-        member.disconnect()
-        member.session = RecordedSession(
-            member.name, lambda _, data: member.send(data), recorder, **system.session_options
-        )
-        member.connect()
-
-    recorder = Recorder(events.append, itertools.count().__next__, store_payload)
+    recorder = MemoryRecorder()
     system, chunks = System([(600, 600)] * 6), []
     for member in system.members:
         member.rows = MemberRows(*draw_class_rows(member.index), (600, 600))
-        start_member(member)
+        recorder.start_member(member)
     for part in Part.STEP, Part.VALIDATION:
         rows = np.vstack(draw_class_rows(10 + part))
         chunks += encode_holdout_chunks(rows, np.arange(1200) < 600, part)
@@ -61,13 +47,13 @@ def recorded_job():
     for version in range(LAST_VERSION):
         if version == MIDDLE_VERSION - 1:
             system.restart()
-            start_member(system.members[0])
+            recorder.start_member(system.members[0])
             for member in system.members[1:]:
                 member.connect()
         system.send_updates()
     reader = system.coordinator.get_model().record_reader
     models = {version: reader.read_model(version) for version in range(1, LAST_VERSION + 1)}
-    return History(events, system.log.entries, payloads), models
+    return History(recorder.events, system.log.entries, recorder.payloads), models
 
 
 @pytest.fixture

@@ -9,6 +9,7 @@ A method that returns `Steps` is a generator, which yields a deadline to wait. L
 as tasks, so that they do not delay the log's heartbeats.
 """
 
+import logging
 import math
 from collections.abc import Callable, Generator
 from concurrent.futures import Future
@@ -18,6 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.metrics import Metrics
+from fedauc.errors import FedaucError, describe_error
 from fedauc.masking.quantization import Vectors
 from fedauc.masking.streams import KEY_BYTES
 from fedauc.masking.summaries import Summaries
@@ -25,6 +27,8 @@ from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.messages.worker_messages import RoundMessage
 from fedauc.training.contract.interface import OpenedSum, ScreeningPlan, Snapshot
+
+logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
 Steps = Generator[float, None, Result]
@@ -89,3 +93,10 @@ def wait_for_task(future: Future[Result]) -> Steps[Result]:
     while not future.done():
         yield math.inf
     return future.result()
+
+
+def describe_job_failure(job_id: int, error: Exception) -> str:
+    """Every leader would meet the same `error`, so it ends the job and not the replica."""
+    if not isinstance(error, FedaucError):
+        logger.error("job %d failed", job_id, exc_info=error)
+    return describe_error(error)

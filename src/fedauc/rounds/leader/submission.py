@@ -1,6 +1,5 @@
 """Turns a job submission into the record that queues the job, or that starts it."""
 
-import logging
 import math
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -10,12 +9,12 @@ from msgspec.structs import replace
 
 from fedauc.algorithms.factory import add_module_signature, transfer_weights
 from fedauc.algorithms.network import list_continuous_inputs
-from fedauc.errors import FedaucError, describe_error
+from fedauc.errors import FedaucError
 from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import AnnounceJob, Job, SubmitJob
 from fedauc.replication.contract.interface import EntryUnavailableError
-from fedauc.rounds.leader.driver import Steps, run_task
+from fedauc.rounds.leader.driver import Steps, describe_job_failure, run_task
 from fedauc.rounds.leader.evaluation_submission import start_evaluation
 from fedauc.rounds.messages import worker_messages
 from fedauc.rounds.messages.environment import Environment
@@ -25,8 +24,6 @@ from fedauc.rounds.state.records import JobAborted, JobQueued, JobStarted, Recor
 from fedauc.training.contract.imputation import list_optional_inputs
 from fedauc.training.contract.interface import Engine, Snapshot, TrainingPlan
 from fedauc.trees.columns import list_feature_inputs
-
-logger = logging.getLogger(__name__)
 
 # The fields that `SubmitJob`, `JobQueued` and `JobStarted` share.
 _COPIED_FIELDS = (
@@ -212,10 +209,9 @@ class QueuedStart:
         except EntryUnavailableError:
             raise
         except Exception as error:
-            # Every leader would meet the same error, so it ends the job and not the replica.
-            if not isinstance(error, FedaucError):
-                logger.exception("job %d failed", self.job_id)
-            self.record = JobAborted(self.job_id, "failed", describe_error(error))
+            self.record = JobAborted(
+                self.job_id, "failed", describe_job_failure(self.job_id, error)
+            )
             return math.inf
 
     def _compute_record(self, queued: JobQueued) -> Steps[None]:

@@ -5,7 +5,6 @@ starts or restarts its rounds only after every entry that was in the log when th
 applied, so a round never depends on an uncommitted record.
 """
 
-import logging
 import math
 from collections.abc import Callable, Iterator
 from typing import Literal, Protocol
@@ -13,12 +12,12 @@ from typing import Literal, Protocol
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from fedauc.errors import FedaucError, describe_error
 from fedauc.protocol.audit import Author
 from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
 from fedauc.replication.contract.interface import EntryUnavailableError, ReplicatedLog
+from fedauc.rounds.leader.driver import describe_job_failure
 from fedauc.rounds.leader.epoch_leader import EpochLeader
 from fedauc.rounds.leader.epochs import Epochs
 from fedauc.rounds.leader.evaluation_leader import EvaluationLeader, Refinement
@@ -43,8 +42,6 @@ from fedauc.rounds.state.records import (
     VersionCommitted,
 )
 from fedauc.training.contract.interface import TrainingError
-
-logger = logging.getLogger(__name__)
 
 MIN_TIMER_SECONDS = 0.01  # The two clocks round differently.
 # While a daily job is queued, a trial ends after so long without a version: if it has no quorum,
@@ -279,10 +276,7 @@ class ModelRuntime:
         except EntryUnavailableError:
             raise
         except Exception as error:
-            # Every leader would meet the same error, so it ends the job and not the replica.
-            if not isinstance(error, FedaucError):
-                logger.exception("job %d failed", job.job_id)
-            self.abort_job(job.job_id, "failed", describe_error(error))
+            self.abort_job(job.job_id, "failed", describe_job_failure(job.job_id, error))
         if self.has_pending_abort() or self._epochs.is_broken:
             self._deadline = -math.inf
 
