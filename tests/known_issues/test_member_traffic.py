@@ -1,24 +1,11 @@
-from dataclasses import replace
-
 import pytest
 
 from fedauc.coordinator.workers.worker import MEMBER_LIMITS
-from testing.deterministic.false_reports import FALSE_REPORTS
-from testing.deterministic.round_traffic import RoundTraffic, TrafficSettings
 from tests.support import wait_until_async
 from tests.transport.support import (
     Network,
     run_in_loop,
 )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they slow the rate's initial growth")
-def test_false_credit_reports_do_not_double_the_first_collection():
-    settings = TrafficSettings(member_count=300)
-    honest_seconds = RoundTraffic(settings).run_round()[-1]
-    for reports in FALSE_REPORTS.values():
-        traffic = RoundTraffic(replace(settings, hostile_count=15, false_reports=reports))
-        assert traffic.run_round()[-1] < 2 * honest_seconds
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only each connection has a limit")

@@ -177,6 +177,15 @@ def test_false_reports_of_a_twentieth_of_the_members_hardly_slow_a_round(reports
     assert traffic.run_round()[-1] < 1.15 * traffic.compute_min_seconds() + 0.25
 
 
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("settings", [TrafficSettings(member_count=300), TrafficSettings(100, 100)])
+def test_false_credit_reports_do_not_double_the_first_collection(settings, seed):
+    honest_seconds = RoundTraffic(settings, seed).run_round()[-1]
+    for reports in FALSE_REPORTS.values():
+        changes = {"hostile_count": settings.member_count // 20, "false_reports": reports}
+        assert RoundTraffic(replace(settings, **changes), seed).run_round()[-1] < 2 * honest_seconds
+
+
 def test_reconnecting_does_not_renew_unused_credit():
     scheduler = Scheduler(0)
     worker = Machine(scheduler, 1e8, 1).create_process(serves_members=True)

@@ -75,6 +75,7 @@ class RateState(ctypes.Structure):
         ("has_delayed", ctypes.c_bool),  # Even if too briefly for measuring the capacity.
         ("has_congested", ctypes.c_bool),
         ("activity_time", ctypes.c_double),  # Of the last count of active members.
+        ("distrust_end_time", ctypes.c_double),  # Until then, no delay reduces the rate.
         ("honest_end_time", ctypes.c_double),
         ("honest_rate", ctypes.c_double),  # The capacity that deliveries had confirmed by then.
         ("measured_rate", ctypes.c_double),  # See `get_measured_rate`. A reset keeps it.
@@ -280,7 +281,7 @@ class LinkRate:
         state.peak_rate = max(decay * state.peak_rate, state.delivery_rate)
         delay = delays[len(delays) // 4]  # A queue on the shared link delays every connection.
         state.tolerated_delay = min(state.tolerated_delay, delay)
-        is_high = delay > self._get_high_delay()
+        is_high = delay > self._get_high_delay() and now > state.distrust_end_time
         if is_high != bool(state.congestion_time):
             self._start_phase(start_time if is_high else 0)
         elif is_high:
@@ -310,8 +311,12 @@ class LinkRate:
         if self.activity is None:
             return
         if self._check_honest_traffic(now):
-            if not state.honest_rate:
+            if not state.honest_rate:  # Every delay so far may be forged.
+                if state.has_congested:  # The others' first samples arrive within one window.
+                    seconds = WINDOW_ROUND_TRIPS * self._opposite_state.round_trip_seconds
+                    state.distrust_end_time = now + seconds + WINDOW_SECONDS
                 state.has_congested = state.has_delayed = False
+                self._start_phase(0)
             state.honest_rate = min(state.capacity, state.peak_rate)
             if state.has_congested or 0 < state.measured_rate < state.peak_rate:
                 state.measured_rate = state.peak_rate
