@@ -2,6 +2,7 @@
 
 Invariant: a job keeps its rules only if they raise the validation AUC. The validation rows are few,
 so they replace the default blend with the network only by one that is a standard error better.
+Unless the members' rows have proven a gain, the rules must also gain significantly.
 """
 
 from collections.abc import Sequence
@@ -18,31 +19,38 @@ from fedauc.trees.nodes import Nodes
 # Weights of the boosted score; the network's score has the remainder.
 DEFAULT_WEIGHT, OTHER_WEIGHTS = 0.9, (0.6, 0.3)
 MIN_GAIN_IN_STANDARD_ERRORS = 1.0
+SIGNIFICANT_STANDARD_ERRORS = 2.0  # At the smallest weight, where chance rules hide a gain least.
 
 
 def finish_ensemble(
     ensemble: Ensemble,
     class_rows: Sequence[FloatArray] | None,
     class_scores: Sequence[FloatArray] | None,
+    has_proven_gain: bool = True,
 ) -> Ensemble:
     """`class_rows` are the validation rows, and `class_scores` the network's scores of them."""
     ensemble, weight = remove_unused_columns(merge_equal_rules(ensemble)), DEFAULT_WEIGHT
     if class_rows is not None and class_scores is not None:
-        weight = _select_weight(
-            list(map(ensemble.compute_scores, class_rows, class_scores)), class_scores
-        )
+        boosted = list(map(ensemble.compute_scores, class_rows, class_scores))
+        weight = _select_weight(boosted, class_scores, has_proven_gain)
     if not weight or not len(ensemble.values):
         return NETWORK_ALONE
     network_weight = weight * ensemble.network_weight + 1 - weight
     return Ensemble(network_weight, ensemble.columns, ensemble.nodes, weight * ensemble.values)
 
 
-def _select_weight(boosted: Sequence[FloatArray], network: Sequence[FloatArray]) -> float:
+def _select_weight(
+    boosted: Sequence[FloatArray], network: Sequence[FloatArray], has_proven_gain: bool
+) -> float:
     def blend_scores(weight: float) -> ClassScores:
         pairs = zip(boosted, network, strict=True)
         fraud, legitimate = (weight * new + (1 - weight) * old for new, old in pairs)
         return fraud, legitimate
 
+    if not has_proven_gain:
+        gain = compare_auc(blend_scores(0), blend_scores(min(OTHER_WEIGHTS)))
+        if gain.value <= SIGNIFICANT_STANDARD_ERRORS * gain.standard_error:
+            return 0
     gains = {DEFAULT_WEIGHT: 0.0}
     for weight in OTHER_WEIGHTS:
         gain = compare_auc(blend_scores(DEFAULT_WEIGHT), blend_scores(weight))

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.screening.settings import ScreeningSettings
+from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.member.local import create_local_trainer
 from fedauc.trees.ensemble import Ensemble, decode_ensemble
@@ -21,6 +22,7 @@ from testing.boosted_jobs import (
 )
 from testing.boosting import draw_rule_rows
 from testing.in_process import run_rounds
+from tests.training.linear_consortium import create_linear_consortium
 
 NETWORK_ROUND_COUNT, BOOSTING_ROUND_COUNT = 10, 21
 SETTINGS = create_settings(
@@ -214,3 +216,11 @@ def test_rules_learn_a_pattern_that_only_a_slow_member_holds():
         for item in (results[-13], results[-1])
     )
     assert after > max(before, 0.9)
+
+
+@pytest.mark.parametrize("seed", [4, 7])
+def test_chance_rules_do_not_lower_the_auc_of_a_smooth_signal(seed):
+    """Of seeds 0 to 7, the sums of one show a gain by chance, and the other's validation rows."""
+    results = list(run_rounds(create_linear_consortium(seed), TrainingSettings(seed=seed)))
+    network = next(result for result in results if result.snapshot.increment_count)
+    assert results[-1].metrics.auc > network.metrics.auc - 0.002

@@ -45,6 +45,7 @@ from fedauc.trees.grower import apply_sums, plan_round, start_growth
 from fedauc.trees.loading import load_kernels
 from fedauc.trees.request import decode_request
 from fedauc.trees.selection import finish_ensemble
+from fedauc.trees.state import decode_state
 from fedauc.trees.sums import compute_mean_vector
 
 # From this many fraud rows, the fixed-point rounding error would approach the sums' other noise.
@@ -185,6 +186,7 @@ class BoostingTrainer:
             self._select_rules(),
             self._rows.validation,
             self._validation.network_scores,
+            self._has_proven_gain(),
         )
         state.rule_count = 0 if self._loses_recall(ensemble) else len(ensemble.values)
         if not state.rule_count:
@@ -248,6 +250,12 @@ class BoostingTrainer:
         """Return the step rows' norms, for a request of another kind than the last one."""
         norms = np.linalg.norm(self.create_problem().step_means, axis=1).clip(MIN_GRADIENT_NORM)
         return float(norms[0]), float(norms[1])
+
+    def _has_proven_gain(self) -> bool:
+        """Sums that consist mostly of the few step rows can show a gain by chance."""
+        noise = decode_boosting_broadcast(self._broadcast).sum_noise
+        member_share = self._planner.weigh_sources(noise)[0]
+        return member_share > 0.5 and decode_state(self._state.growth).has_found_gain()
 
     def _select_rules(self) -> Ensemble:
         """Return all rules, or the best version's if later ones have clearly lowered the AUC."""
