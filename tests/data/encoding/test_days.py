@@ -9,6 +9,7 @@ from fedauc.data.encoding.days import MISSING_DAY, read_days
 
 SECONDS = np.random.default_rng(0).integers(1_600_000_000, 1_900_000_000, 300)
 FORMATS = ["%Y-%m-%d", "%Y-%m-%dT%H:%M:%SZ", "%Y/%m/%d %H:%M", "%d.%m.%Y %H:%M", "%Y%m%d"]
+FORMATS += ["%-d %b %Y %H:%M", "%d-%b-%y", "%d%b%Y:%H:%M", "%B %-d, %Y %I:%M %p"]
 
 
 def read_column(values):
@@ -37,6 +38,7 @@ def format_times(pattern, offset_minutes=0):
         list(map(int, format_times("%Y%m%d%H%M%S"))),
         SECONDS,
         SECONDS + 0.5,
+        (25_569 + SECONDS / 86_400).astype(str),  # A spreadsheet's day numbers.
         (SECONDS * 1000).astype(str),
     ],
 )

@@ -263,6 +263,34 @@ def test_whole_days_alternate_between_the_parts(tmp_path, settings):
     assert mark_parts(holdout)[0].reshape(10, -1).mean(axis=1).tolist() == [1, 0] * 5
 
 
+@pytest.mark.parametrize("settings", [{}, {"time_column": "event_time"}])
+@pytest.mark.parametrize("day_count", [8, 40])  # Eight days can be read in both orders.
+@pytest.mark.parametrize(
+    "pattern", ["%d/%m/%Y %H:%M", "%-m/%-d/%y %I:%M %p", "%d-%m-%Y", "%d.%m.%y", "%-d %b %Y %H:%M"]
+)
+def test_dates_of_spreadsheets_select_the_same_days(tmp_path, pattern, day_count, settings):
+    def format_dates(table):
+        texts = [time.strftime(pattern) for time in table["event_time"].to_pylist()]
+        return set_column(table, "event_time", texts)
+
+    settings, parent_spec = settings | {"id_column": ID_COLUMN}, None
+    for table in create_window(0, day_count, 50), create_window(6, day_count, 50):
+        holdout = read_table(tmp_path, format_dates(table), parent_spec=parent_spec, **settings)
+        expected = read_table(tmp_path, table, **settings)
+        assert expected.spec.split.rules[0].time_column and not holdout.warm_start_error
+        np.testing.assert_array_equal(holdout.row_hashes, expected.row_hashes)
+        parent_spec = holdout.spec
+
+
+def test_timestamp_without_readable_days_gives_a_warning(tmp_path, caplog):
+    table = create_window(0, 8)
+    read_table(tmp_path, table)
+    assert not caplog.text
+    texts = [time.strftime("%d. M\u00e4rz %Y") for time in table["event_time"].to_pylist()]
+    read_table(tmp_path, set_column(table, "event_time", texts))
+    assert "column 'event_time': some cells have no readable date" in caplog.text
+
+
 def test_job_without_its_parents_id_column_names_that_key(tmp_path):
     spec = read_table(tmp_path, TABLE, id_column=ID_COLUMN).spec
     holdout = read_table(tmp_path, create_table(1), parent_spec=spec)

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from fedauc.data.batches.batch import Batch, convert_to_plain_type
 from fedauc.data.features.spec import normalize_column_name
+from fedauc.data.features.split import DateOrder
 
 MISSING_DAY = 0
 
@@ -19,18 +20,29 @@ _TIME_NAME = re.compile(r"time(stamp)?(_utc)?$|date$|(^|_)(ts|dt|at|epoch|booked
 _MUTABLE_TIME_NAME = re.compile(
     r"updat|modif|export|extract|load|ingest|insert|etl|snapshot|label|last"
 )
-# `03/04/2026` has two readings, so it is not a date here.
-_DATE_PATTERNS = (
-    r"^\s*(?P<year>\d{4})[-/.](?P<month>\d\d?)[-/.](?P<day>\d\d?)(?:\D|$)",
-    r"^\s*(?P<day>\d\d?)\.(?P<month>\d\d?)\.(?P<year>\d{4})(?:\D|$)",
-    r"^\s*(?P<year>20\d\d)(?P<month>\d\d)(?P<day>\d\d)(?:\d{6})?(?:\D|$)",
-)
+_YEAR, _MONTH, _DAY = r"(?P<year>\d{4})", r"(?P<month>\d\d?)", r"(?P<day>\d\d?)"
+_SHORT_YEAR, _MONTH_NAME = r"(?:20)?(?P<year>\d\d)", r"(?P<month>[A-Za-z]{3})[A-Za-z]*"
+# Each pattern, and the format of its joined groups.
+_DATE_PATTERNS = {
+    rf"{_YEAR}[-/.]{_MONTH}[-/.]{_DAY}": "%Y-%m-%d",
+    rf"{_DAY}\.{_MONTH}\.{_YEAR}": "%Y-%m-%d",
+    r"(?P<year>20\d\d)(?P<month>\d\d)(?P<day>\d\d)(?:\d{6})?": "%Y-%m-%d",
+    rf"{_DAY}[- ]?{_MONTH_NAME}[- ]?{_SHORT_YEAR}": "%y-%b-%d",
+    rf"{_MONTH_NAME} {_DAY},? {_SHORT_YEAR}": "%y-%b-%d",
+}
+_ORDERED_PATTERNS: dict[DateOrder | None, dict[str, str]] = {
+    None: {},
+    "day_first": {rf"{_DAY}[-/.]{_MONTH}[-/.]{_SHORT_YEAR}": "%y-%m-%d"},
+    "month_first": {rf"{_MONTH}[-/.]{_DAY}[-/.]{_SHORT_YEAR}": "%y-%m-%d"},
+}
 _ZONED_TIME = (
     r"[T ](?P<hour>\d\d?):(?P<minute>\d\d)(?::[\d.,]+)? ?"
     r"(?P<zone_hours>[+-]\d\d):?(?P<zone_minutes>\d\d)?\s*$"
 )
 _UNIX_SECONDS_RANGE = 1e9, 4e9  # From 2001 to 2096.
 _SECONDS_PER_DAY = 86_400
+SERIAL_DAY_RANGE = 34_700, 54_800  # The day numbers of spreadsheets, from 1995 to 2050.
+_SERIAL_DAY_OF_1970 = 25_569
 
 
 def is_named_as_time(column: str) -> bool:
@@ -42,7 +54,7 @@ def is_named_as_mutable(column: str) -> bool:
     return bool(_MUTABLE_TIME_NAME.search(normalize_column_name(column)))
 
 
-def read_days(batch: Batch, column: str) -> NDArray[np.int32]:
+def read_days(batch: Batch, column: str, order: DateOrder | None = None) -> NDArray[np.int32]:
     """Return each row's day since 1970, or `MISSING_DAY` if its cell is not a date."""
     values = convert_to_plain_type(batch.get_column(column))
     if isinstance(values, pa.DictionaryArray):
@@ -56,18 +68,20 @@ def read_days(batch: Batch, column: str) -> NDArray[np.int32]:
     except pa.ArrowException:  # The type has no text form.
         return np.full(len(batch), MISSING_DAY, np.int32)
     days = np.full(len(batch), MISSING_DAY, np.int32)
-    for pattern in _DATE_PATTERNS:
+    for pattern, date_format in (_DATE_PATTERNS | _ORDERED_PATTERNS[order]).items():
         rows = np.flatnonzero(days == MISSING_DAY)
-        matches = pc.extract_regex(texts.take(rows), pattern)
+        matches = pc.extract_regex(texts.take(rows), rf"^\s*{pattern}(?:\D|$)")
         fields = (pc.struct_field(matches, name) for name in ("year", "month", "day"))
         dates = pc.binary_join_element_wise(*fields, "-")
-        days[rows] = _count_days(pc.strptime(dates, "%Y-%m-%d", "s", error_is_null=True))
+        days[rows] = _count_days(pc.strptime(dates, date_format, "s", error_is_null=True))
     days += _compute_zone_shifts(texts) * (days != MISSING_DAY)
     if len(rows := np.flatnonzero(days == MISSING_DAY)):
         numbers, (low, high) = batch.take_rows(rows).parse_numbers(column)[0], _UNIX_SECONDS_RANGE
         for unit in (1, 1e3, 1e6, 1e9):
             is_time = (low * unit <= numbers) & (numbers < high * unit)
             days[rows[is_time]] = numbers[is_time] // (unit * _SECONDS_PER_DAY)
+        is_serial = (SERIAL_DAY_RANGE[0] <= numbers) & (numbers <= SERIAL_DAY_RANGE[1])
+        days[rows[is_serial]] = numbers[is_serial] - _SERIAL_DAY_OF_1970
     return days
 
 

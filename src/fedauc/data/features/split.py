@@ -3,6 +3,8 @@
 A spec stores these types, so this module needs no PyArrow.
 """
 
+from typing import Literal
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -10,6 +12,8 @@ from numpy.typing import NDArray
 DEFAULT_REFERENCE_FRACTION = 0.5
 MEMBER_ROWS_FRACTION = 0.75  # The default with `has_member_rows`. Members lose all other rows.
 UNUSED_ROW_HASH = 0  # Of a row that is in neither the reference nor the report.
+
+DateOrder = Literal["day_first", "month_first"]
 
 
 class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -20,6 +24,7 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
     reference_fraction: float
     id_column: str | None = msgspec.field(default=None, name="declared_id_column")
     time_column: str | None = None
+    date_order: DateOrder | None = None  # Of a text such as `03/04/2026`. With None, it is no date.
     expands_java_codes: bool = False  # In `split_column`. Earlier releases hashed the spelling.
     # Only rules of earlier releases have the remaining fields.
     constant_columns: tuple[str, ...] = ()  # fedauc 0.2 also hashed the numbers in these.
@@ -35,6 +40,10 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
     def list_columns(self) -> list[str]:
         keys = filter(None, [self.split_column, self.time_column, self.id_column])
         return [*keys, *self.columns, *self.constant_columns]
+
+    def get_day_rule(self) -> "SplitRule":
+        """Return the rule whose only key is the day."""
+        return SplitRule((), None, self.reference_fraction, None, self.time_column, self.date_order)
 
     def describe_key(self) -> str:
         if self.time_column:

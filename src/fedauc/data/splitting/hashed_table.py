@@ -31,9 +31,9 @@ class HashedTable:
         """Return the hashes before `divide_equal_rows`. The caller must not modify them."""
         if (rule := replace(rule, reference_fraction=0.0)) in self._key_hashes:
             return self._key_hashes[rule]
-        day_rule = SplitRule((), None, 0.0, time_column=rule.time_column)
-        if rule.time_column and rule != day_rule:  # Both halves have other uses too.
-            row_hashes = self.hash_keys(replace(rule, time_column=None))
+        if rule.time_column and rule != (day_rule := rule.get_day_rule()):
+            # Both halves have other uses too.
+            row_hashes = self.hash_keys(replace(rule, time_column=None, date_order=None))
             self._key_hashes[rule] = combine_hashes(self.hash_keys(day_rule), row_hashes)
         else:
             hash_batch = partial(hash_rows, rule=rule, table_columns=self.column_names)

@@ -50,7 +50,7 @@ def hash_rows(batch: Batch, rule: SplitRule, table_columns: Collection[str]) -> 
             totals = _hash_constants(batch, rule) + sum_cell_hashes(batch, rule.columns)
             hashes[is_missing] = mix_bits(totals)[is_missing]
     if rule.time_column:
-        days = read_days(batch, names[normalize_column_name(rule.time_column)])
+        days = read_days(batch, names[normalize_column_name(rule.time_column)], rule.date_order)
         # Reversed bits spread consecutive days evenly: at a fraction of 0.5, the days alternate.
         return combine_hashes(_reverse_bits(days).astype(np.uint64) << np.uint64(32), hashes)
     return hashes
@@ -130,12 +130,12 @@ def sum_cell_hashes(batch: Batch, columns: Iterable[str]) -> Hashes:
     return totals
 
 
-def hash_cells(batch: Batch, column: str, ignored_bit_count: int = 0) -> Hashes:
+def hash_cells(batch: Batch, column: str) -> Hashes:
     """A missing cell gives 0, so a column that is empty in a row does not move that row."""
     numbers, is_text = batch.parse_numbers(column)
     with np.errstate(over="ignore"):  # Adding 0 turns -0 into 0.
         bits = (numbers.astype(np.float32) + np.float32(0)).view(np.uint32)
-    cells = (bits >> ignored_bit_count).astype(np.uint64)
+    cells = bits.astype(np.uint64)
     is_present = ~np.isnan(numbers)
     if is_text is not None:
         spellings, indexes = batch.read_categories(column)

@@ -4,7 +4,9 @@ Such a job also inherits the split rule, so no report row has trained the model 
 The alternatives and their measurements are in journal/decisions/declared-row-identity.md.
 """
 
+import logging
 from dataclasses import dataclass
+from typing import get_args
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,13 +14,15 @@ from msgspec.structs import replace
 from fedauc.data.encoding.days import is_named_as_mutable, is_named_as_time
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import FeatureSpec, normalize_column_name
-from fedauc.data.features.split import UNUSED_ROW_HASH, Split, SplitRule
+from fedauc.data.features.split import UNUSED_ROW_HASH, DateOrder, Split, SplitRule
 from fedauc.data.splitting.hashed_table import HashedTable
 from fedauc.data.splitting.row_hashes import (
     decode_days,
     exclude_columns,
 )
 from fedauc.data.splitting.trained_rows import RowIdentityError, get_stored_split
+
+logger = logging.getLogger(__name__)
 
 MIN_ID_SHARE = 0.5  # Distinct IDs per held-out row.
 MIN_DAY_COUNT = 6
@@ -49,7 +53,6 @@ class SplitSettings:
             self.split_column,
             self.reference_fraction,
             self.id_column,
-            self.time_column,
             expands_java_codes=bool(self.split_column),
         )
 
@@ -71,7 +74,7 @@ def require_keys(table: HashedTable, settings: SplitSettings) -> None:
         reason = "a row without a value in split_column needs id_column or has_immutable_rows"
         table.reject_rows(table.mark_empty_cells(column), column, reason)
     if column := settings.time_column:
-        is_missing = table.hash_rows(SplitRule((), None, 0, None, column)) == UNUSED_ROW_HASH
+        is_missing = table.hash_rows(_create_day_rule(table, column, 0)) == UNUSED_ROW_HASH
         if max(table.compute_class_shares(is_missing)) > MAX_UNDATED_SHARE:
             reason = "time_column needs timestamps, dates such as 2026-03-31, or Unix times"
             table.reject_rows(is_missing, column, reason)
@@ -123,8 +126,13 @@ def create_rule(
         if rule.columns and not exclude_columns(rule.columns, table.column_names):
             columns = list(rule.columns)
     rule = settings.create_rule(columns)
-    if not (rule.split_column or rule.time_column) and rule.reference_fraction:
-        rule = replace(rule, time_column=_find_time_column(table, rule, spec))
+    day_rule, fraction = None, rule.reference_fraction
+    if settings.time_column:
+        day_rule = _create_day_rule(table, settings.time_column, fraction)
+    elif fraction and not rule.split_column:
+        day_rule = _find_day_rule(table, fraction, spec)
+    if day_rule:
+        rule = replace(rule, time_column=day_rule.time_column, date_order=day_rule.date_order)
     if max(table.compute_class_shares(table.mark_selected_rows(rule))) == 1:
         return replace(rule, reference_fraction=0.0)  # The report needs both classes.
     return rule
@@ -147,25 +155,45 @@ def require_identity(table: HashedTable, settings: SplitSettings, split: Split) 
         )
 
 
-def _find_time_column(table: HashedTable, rule: SplitRule, spec: FeatureSpec) -> str | None:
-    """Return the timestamp with the shortest range, among those whose days divide the table evenly.
+def _find_day_rule(table: HashedTable, fraction: float, spec: FeatureSpec) -> SplitRule | None:
+    """Select the timestamp with the shortest range, among those whose days divide the table evenly.
 
     The dates of accounts and customers have longer ranges than those of the transactions.
     """
-    fraction, day_ranges = rule.reference_fraction, {}
-    max_error = MAX_SHARE_ERROR * min(fraction, 1 - fraction)
+    max_error, day_ranges = MAX_SHARE_ERROR * min(fraction, 1 - fraction), {}
+    unread_columns = []
     for column in exclude_columns(table.batches[0].cells.column_names, spec.column_names):
-        is_time = is_named_as_time(column) or spec.ignored_columns.get(column) == "timestamp"
-        if not is_time or is_named_as_mutable(column):
+        is_timestamp = spec.ignored_columns.get(column) == "timestamp"
+        if not (is_timestamp or is_named_as_time(column)) or is_named_as_mutable(column):
             continue
-        candidate = SplitRule((), None, fraction, time_column=column)
-        is_undated = (hashes := table.hash_rows(candidate)) == UNUSED_ROW_HASH
-        days = decode_days(np.unique(hashes[~is_undated]))
-        shares = table.compute_class_shares(table.mark_selected_rows(candidate))
-        if (
-            len(days) >= MIN_DAY_COUNT
-            and max(table.compute_class_shares(is_undated)) <= MAX_UNDATED_SHARE
-            and all(abs(share - fraction) <= max_error for share in shares)
-        ):
-            day_ranges[column] = int(np.ptp(days)), normalize_column_name(column)
+        rule = _create_day_rule(table, column, fraction)
+        has_undated_rows, day_range, day_count = _measure_days(table, rule)
+        shares = table.compute_class_shares(table.mark_selected_rows(rule))
+        if has_undated_rows:
+            unread_columns += [column] * is_timestamp
+        elif day_count >= MIN_DAY_COUNT and all(abs(s - fraction) <= max_error for s in shares):
+            day_ranges[rule] = day_range, normalize_column_name(column)
+    if unread_columns and not day_ranges:
+        logger.warning(
+            "column %r: some cells have no readable date, so related rows can be in both parts of "
+            "the split, and figures can be optimistic; write 2026-03-31, or set split_column",
+            unread_columns[0],
+        )
     return min(day_ranges, key=day_ranges.__getitem__, default=None)
+
+
+def _create_day_rule(table: HashedTable, column: str, fraction: float) -> SplitRule:
+    """If cells such as `03/04/2026` allow both orders, the wrong one has the longer range."""
+    rule = SplitRule((), None, fraction, time_column=column)
+    if not _measure_days(table, rule)[0]:
+        return rule
+    rules = [replace(rule, date_order=order) for order in get_args(DateOrder)]
+    return min(rules, key=lambda item: _measure_days(table, item))
+
+
+def _measure_days(table: HashedTable, rule: SplitRule) -> tuple[bool, int, int]:
+    """Return whether too many rows lack a day, and the range and the count of the days."""
+    is_undated = (hashes := table.hash_rows(rule)) == UNUSED_ROW_HASH
+    days = decode_days(np.unique(hashes[~is_undated]))
+    has_undated_rows = max(table.compute_class_shares(is_undated)) > MAX_UNDATED_SHARE
+    return has_undated_rows, int(np.ptp(days)) if len(days) else 0, len(days)
