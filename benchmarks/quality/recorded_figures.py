@@ -1,18 +1,20 @@
 """Compares the figures that jobs record with those of an untouched test table.
 
     python -m benchmarks.quality.recorded_figures DATA_DIR RUN_DIR [--seeds S...] [--days N]
-        [--overlap] [--control] [--job-line 'id_column = "transaction_id"']
+        [--overlap] [--control TABLE] [--job-line 'id_column = "transaction_id"']
 
 DATA_DIR has members/*.parquet, holdout.parquet and test.parquet, with an `event_time` column. Each
 job prints one line of JSON, and the last line has the mean optimism. The exit status is 1 if that
 exceeds 0.005 AUC or 0.05 recall at 0.1% false positives.
 
 The report rows are a sample, so they may be easier than the test table for every model. With
---control, a first job without reference rows measures that part of the optimism.
+--control, a first job trains on TABLE, an independent draw of the held-out table. Its model is as
+good as the others, and has seen no held-out row, so it measures that part of the optimism.
 """
 
 import argparse
 import json
+import shutil
 import sys
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -102,18 +104,18 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", default=range(5), help="One cold job each.")
     parser.add_argument("--days", type=int, default=0, help="Daily jobs on a sliding window.")
     parser.add_argument("--overlap", action="store_true", help="Members hold the held-out rows.")
-    parser.add_argument("--control", action="store_true")
+    parser.add_argument("--control", type=Path, metavar="TABLE")
     parser.add_argument("--job-line", action="append", default=[])
     arguments, results, control_results, control = parser.parse_args(), [], [], None
     with ExitStack() as stack:
         deployment = Deployment(directory := arguments.run_directory.absolute(), stack)
         start_members(deployment, arguments.data_directory.absolute(), arguments.overlap)
         cluster = stack.enter_context(Cluster(directory / "consortium/operator"))
+        if arguments.control:
+            shutil.copy(arguments.control, directory / "holdout.parquet")
+            control = run_job(cluster, directory, ["promote = false", *arguments.job_line])[1]
         for line, holdout, test in list_jobs(arguments):
             pq.write_table(holdout, directory / "holdout.parquet")
-            if arguments.control and not control:
-                lines = ["reference_fraction = 0", "promote = false", *arguments.job_line]
-                control = run_job(cluster, directory, lines)[1]
             job, model = run_job(cluster, directory, [line, *arguments.job_line])
             results.append(pair_figures(model.metrics, model, test))
             output = {"is_warm": bool(job.parent_version), "outcome": job.promotion.outcome}

@@ -46,7 +46,7 @@ def measure_optimism(directory: Path, seed: int) -> list[float]:
     test = load_member_rows(directory / "test.parquet", spec, "label", (1 << 22, 1 << 22), 0)
     tables = [report.features[report.labels], report.features[~report.labels]], test[:2]
     for result in run_rounds(consortium, settings, evaluation_interval=1 << 30):
-        if result.snapshot.weights:
+        if not result.get_model()[1]:
             network_result = result
     network, differences = create_spec_model(settings.model, spec), []
     for version in network_result, result:
