@@ -9,7 +9,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
-from fedauc.algorithms.factory import create_model, create_spec_model, transfer_weights
+from fedauc.algorithms.factory import create_model, create_spec_model
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.row_metric import RowMetric, fit_metric_factors
 from fedauc.api import (
@@ -21,7 +21,7 @@ from fedauc.api import (
     predict_table,
     save_model,
 )
-from fedauc.client.jobs.submission import resolve_warm_start
+from fedauc.client.jobs.submission import read_job_table, resolve_warm_start
 from fedauc.data.features.spec import (
     CategoricalFeature,
     FeatureSettings,
@@ -177,19 +177,22 @@ def test_row_norms_are_right_if_a_layer_has_no_gradient(install_network, names, 
     np.testing.assert_allclose(metric.compute_row_norms(model, weights, rows), expected, rtol=0.18)
 
 
-def test_warm_start_removes_rare_texts_without_moving_other_values(tmp_path):
+def test_module_that_would_lose_its_rare_values_starts_cold(tmp_path):
     names = list_shops(300)
     path = write_parquet(tmp_path / "holdout.parquet", create_shop_table(names + ["Hall"] * 100))
     feature = CategoricalFeature("merchant", (*names[:9], "Mall"), (*names[9:300], "Hall"))
-    model = create_basis_model(FeatureSpec((feature,)), module=MODULE)
-    table = create_shop_table(["Mall", "Hall", "unseen"])
-    expected = predict_table(model, table, [MODULE])
-    for public in ("merchant",), (), ():
-        spec = read_holdout(path, "label", FeatureSettings(public=public), model.feature_spec).spec
-        assert repr(spec.features).count("Shop") == 300 * len(public)
-        weights = transfer_weights(model.model_settings, model.feature_spec, spec, model.weights)
-        model = replace(model, feature_spec=spec, weights=weights)
-        np.testing.assert_array_equal(predict_table(model, table, [MODULE]), expected)
+    parent = create_basis_model(FeatureSpec((feature,)), module=MODULE)
+    job = JobSpec(holdout=str(path), warm_start_version="latest", has_immutable_rows=True)
+
+    table = read_job_table(
+        replace(job, features=FeatureSettings(public=("merchant",))), parent, None
+    )
+    assert table.parent is parent and table.holdout.spec.features == (feature,)
+    table = read_job_table(job, parent, None)
+    assert table.parent is None and "Shop" not in repr(table.holdout.spec.features)
+    assert "rare values of column 'merchant'" in table.findings[0].text
+    with pytest.raises(FedaucError, match=r"which features\.public lacks"):
+        read_job_table(replace(job, warm_start_version=parent.version), parent, None)
 
 
 def test_export_accepts_python_arithmetic_on_a_constant_size(tmp_path, install_network):

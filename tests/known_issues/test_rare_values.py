@@ -2,13 +2,10 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from fedauc.api import predict_table
-from fedauc.data.features.spec import CategoricalFeature, FeatureSettings, FeatureSpec
-from fedauc.data.holdout.reading import read_holdout
+from fedauc.data.features.spec import CategoricalFeature, FeatureSpec
 from testing.category_tables import compute_digests, create_shop_table, list_shops, start_warm
-from testing.split_tables import write_table
 from tests.client.support import create_basis_model
 from tests.data.support import fit_holdout
 
@@ -25,13 +22,6 @@ def expect_failure(reason):
 
 def assert_equal_scores(model, parent):
     np.testing.assert_allclose(predict_table(model, TABLE), predict_table(parent, TABLE), atol=1e-5)
-
-
-@expect_failure("values can share a bucket")
-def test_every_rare_value_has_its_own_weight(tmp_path):
-    assert (
-        len(np.unique(fit_holdout(tmp_path, TABLE.drop_columns("amount")).features, axis=0)) == 301
-    )
 
 
 @expect_failure("an inherited digest keeps every text that matches it")
@@ -57,10 +47,3 @@ def test_warm_start_keeps_all_scores_of_a_newly_public_column(tmp_path):
 def test_warm_start_keeps_all_scores_of_a_column_that_is_no_longer_public(tmp_path):
     parent = create_basis_model(LISTED_SPEC)
     assert_equal_scores(start_warm(tmp_path, parent, TABLE), parent)
-
-
-@expect_failure("a fixed layout has no buckets")
-def test_fixed_layout_of_a_module_keeps_the_weights_of_the_values_that_it_hides(tmp_path):
-    parent, path = create_basis_model(LISTED_SPEC), write_table(tmp_path / "rows.parquet", TABLE)
-    spec = read_holdout(path, "label", FeatureSettings(), LISTED_SPEC).spec
-    assert_equal_scores(replace(parent, feature_spec=spec), parent)

@@ -9,5 +9,4 @@
   risk, 10,000 training rows and three seeds each, the AUC of scikit-learn's MLP on the encoded rows fell from 0.75–0.86 to 0.52–0.70.
 - **Test:** `tests/client/scoring/test_prediction_input.py`.
 - **Cost:** One more input per such column, from the next cold start.
-- **Still open** (`tests/known_issues/test_reading_and_export.py`): At most 32 values have no order. More remain categories too,
-  so the feature differs from a CSV file's.
+- **Later:** At most 32 values [got a linear input](../../decisions/remaining-data-faults.md).

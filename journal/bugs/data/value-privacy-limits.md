@@ -1,4 +1,4 @@
-# Models and old logs reveal text values (open)
+# Models and old logs reveal text values
 
 **Found by** reviews of [hidden values](../../decisions/hidden-values.md) and [lookup weights](../../decisions/high-cardinality.md). No fix was tried for 0.4.0.
 
@@ -20,5 +20,4 @@ because every member and scorer needs it. Only a model without weights for rare 
 counts. An export has none, so it could only hide every text. Then about 1% of unseen texts would score differently from the
 committed version, whose texts stay in the log and at every member anyway.
 
-**Tests.** Expected failures in `tests/known_issues/test_value_privacy.py`. The second covers only the column's name,
-because showing a value's fraud is a weight's purpose.
+**Tests.** [remaining-data-faults.md](../../decisions/remaining-data-faults.md) has their outcomes.

@@ -13,12 +13,15 @@ from fedauc.algorithms.factory import (
     create_model,
     create_spec_model,
     list_used_columns,
+    select_default_settings,
     transfer_weights,
 )
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.algorithms.model import MAX_PARAMETER_COUNT, ModelSettings
+from fedauc.algorithms.network import list_continuous_inputs
 from fedauc.api import JobSpec, TrainedModel, predict_table
 from fedauc.client.jobs.baseline import score_baseline
+from fedauc.client.jobs.check import check_job
 from fedauc.client.jobs.submission import (
     create_request,
     read_job_holdout,
@@ -27,6 +30,7 @@ from fedauc.client.jobs.submission import (
 )
 from fedauc.data.features.spec import CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.protocol.job import JobFileError, convert_settings, load_job_spec, validate_job_spec
+from testing import split_tables
 from tests.client.support import create_basis_model
 from tests.data.support import write_parquet
 
@@ -207,3 +211,29 @@ def test_squares_stay_within_the_parameter_limit(column_count, unit_count, squar
     model = create_spec_model(settings, add_square_terms(settings, FeatureSpec(features)))
     assert np.sum(model.term_orders == 1) == square_count
     assert model.parameter_count <= MAX_PARAMETER_COUNT
+
+
+@pytest.mark.parametrize("column_count", [1466, 1467, 1800, 2047])
+@pytest.mark.parametrize("bucket_count", [0, 32_768])
+def test_default_network_has_the_square_of_every_column(column_count, bucket_count):
+    knots = (-1.0, 0.0, 1.0)
+    features = [NumericFeature(f"x{index}", knots, knots) for index in range(column_count)]
+    if bucket_count:
+        features.append(CategoricalFeature("merchant", (), bucket_count=bucket_count))
+    spec = FeatureSpec(tuple(features))
+    spec = add_square_terms(settings := select_default_settings(spec, 0), spec)
+    assert select_default_settings(spec, 10**7) == settings
+    assert create_spec_model(settings, spec).parameter_count <= MAX_PARAMETER_COUNT
+    network = create_model(settings, spec.input_width, list_continuous_inputs(spec))
+    assert np.sum(network.term_orders == 1) == column_count
+    assert (settings == ModelSettings()) == (column_count == 1466 and not bucket_count)
+
+
+@pytest.mark.parametrize("copy_count", [1, 2, 10])
+def test_first_table_of_repeated_rows_is_a_fault(tmp_path, copy_count):
+    table = split_tables.create_table(0, 4000 // copy_count)
+    burst = table.take(np.zeros(500, int))  # Equal rows alone are no fault.
+    table = pa.concat_tables([table, burst] * copy_count)
+    check = check_job(JobSpec(holdout=str(split_tables.write_table(tmp_path / "a.parquet", table))))
+    assert check.has_fault == (copy_count > 1)
+    assert all(f"multiple of {copy_count} times" in finding.text for finding in check.findings)

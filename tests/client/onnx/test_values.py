@@ -23,7 +23,7 @@ COLUMNS = [
     ("mcc", list(range(5400, 5440))),
     ("mcc", [*range(5400, 5440)] * 20 + [0, -7] * 15 + list(range(6000, 6100))),
     ("terminal_code", [str(10**17 + (10**15 + 10) * index) for index in range(200)]),
-    ("tariff_code", [*(f"{index}.5" for index in range(100)), *(f"T{i}" for i in range(200))]),
+    ("tariff_code", [*(f"{index}.5" for index in range(100)), *(f"T{i}" for i in range(200))] * 2),
 ]
 
 

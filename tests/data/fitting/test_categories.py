@@ -22,7 +22,12 @@ from fedauc.data.fitting import categories
 from fedauc.data.holdout.reading import read_holdout
 from fedauc.member.consent import Consent
 from testing.category_tables import create_shop_table, list_shops, start_warm
-from tests.client.support import create_basis_model, run_onnx_outputs
+from tests.client.support import (
+    assert_equal_scores,
+    create_basis_model,
+    fit_model,
+    run_onnx_outputs,
+)
 from tests.data.support import create_table, fit_holdout, get_feature, replace_column, write_parquet
 
 TRANSFERS = [f"TRANSFER HOLDER{index} DE{index:020}" for index in range(60)]
@@ -99,11 +104,35 @@ def test_warm_start_can_ignore_a_column_of_its_parent(tmp_path):
     assert model.feature_spec.column_names == ["amount"]
 
 
-@pytest.mark.parametrize(("column", "has_weights"), [("email", False), ("contact", True)])
-def test_redacted_column_that_is_filled_later_is_not_listed(tmp_path, column, has_weights):
+@pytest.mark.parametrize("seed", range(12))
+def test_customers_under_an_unknown_name_get_no_weights(tmp_path, seed, caplog):
+    generator = np.random.default_rng(seed)
+    counts = generator.integers(1, 10, generator.integers(40, 300)) if seed else np.full(300, 6)
+    names = [f"Person {index}" for index, count in enumerate(counts) for _ in range(count)]
+    table = create_shop_table(names + ["Guest"] * 1000 * (seed % 2))
+    table = table.append_column("kunde", table["merchant"])
+
+    def list_hashed_columns(**settings):
+        features = fit_holdout(tmp_path, table, **settings).spec.features
+        return [feature.column for feature in features if getattr(feature, "bucket_count", 0)]
+
+    assert list_hashed_columns(categorical=("kunde",)) == ["kunde", "merchant"]
+    assert not caplog.text
+    assert list_hashed_columns() == ["merchant"]
+    assert "column 'kunde': its rare values may be customers" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("column", "value_count", "has_weights"),
+    [("email", 200, False), ("contact", 500, False), ("contact", 200, True)],
+)
+def test_redacted_column_that_is_filled_later_is_not_listed(
+    tmp_path, column, value_count, has_weights
+):
     redacted = replace_column(TABLE, column, ["REDACTED", None] * 2000)
     parent = create_basis_model(fit_holdout(tmp_path, redacted).spec)
-    table = replace_column(TABLE, column, [f"u{index % 500}@example.com" for index in range(4000)])
+    addresses = [f"u{index % value_count}@example.com" for index in range(4000)]
+    table = replace_column(TABLE, column, addresses)
     table = replace_column(table, "amount", np.random.default_rng(1).lognormal(size=4000))
     spec = start_warm(tmp_path, parent, table).feature_spec
     assert b"example.com" not in msgspec.json.encode(spec)
@@ -209,6 +238,24 @@ def test_knots_contain_no_hidden_value(tmp_path):
     cells = list(map(str, accounts)) * 6 + [None] * 1080
     feature = get_feature(fit_columns(tmp_path, {"account": cells}), "account")
     assert set(accounts).isdisjoint(feature.quantity.knots if feature.quantity else ())
+
+
+@pytest.mark.parametrize("value_count", [4, 20, 32, 40, 300])
+def test_unseen_integers_in_parquet_text_keep_their_order(tmp_path, value_count):
+    model = fit_model(tmp_path, "count", [str(10 * index) for index in range(value_count)])
+    cells = ["3", "7", "14", "25"]
+    assert_equal_scores(tmp_path, model, cells, [f"{cell}.0" for cell in cells])
+
+
+@pytest.mark.parametrize("value_count", [4, 40])
+def test_integers_declared_numeric_give_one_feature_in_both_formats(tmp_path, value_count):
+    cells = list(map(str, range(value_count)))
+    lines = (f"{cell},{index % 7 == 0}\n" for index, cell in enumerate(cells * 6))
+    (path := tmp_path / "rows.csv").write_text("count,label\n" + "".join(lines))
+    (expected,) = read_holdout(path, "label", FeatureSettings()).spec.features
+    assert fit_model(tmp_path, "count", cells).feature_spec.features[0].quantity
+    model = fit_model(tmp_path, "count", cells, numeric=("count",))
+    assert model.feature_spec.features == (expected,)
 
 
 def test_700_columns_of_text_codes_are_accepted(tmp_path):

@@ -131,8 +131,8 @@ def test_categories_with_digits_need_no_declaration(tmp_path, text):
 
 @pytest.mark.parametrize("value_count", [49, 128, 129])
 def test_every_value_of_many_categorical_columns_has_a_weight(tmp_path, value_count):
-    values = [f"v{index % value_count}" for index in range(1000)]
-    table = {f"kind_{index}": values for index in range(8)} | {"label": np.arange(1000) % 2}
+    values = [f"v{index % value_count}" for index in range(1500)]
+    table = {f"kind_{index}": values for index in range(8)} | {"label": np.arange(1500) % 2}
     features = fit_holdout(tmp_path, table, public=tuple(table)[:-1]).features
     assert len(np.unique(features, axis=0)) == value_count
     # Some rare values share a bucket.

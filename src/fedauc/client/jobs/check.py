@@ -47,12 +47,13 @@ def check_job(
         create_spec_model(settings, holdout.spec)  # Checks the parameter count.
     scored = score_baseline(spec, promoted, holdout) if promoted else None
     findings, error = (scored.findings, scored.baseline.error) if scored else ([], "")
+    findings = split_findings + findings
     return JobCheck(
         feature_spec=create_member_spec(holdout.spec),
         row_counts=(int(holdout.labels.sum()), int((~holdout.labels).sum())),
         parent_version=parent.version if parent else None,
         promoted_version=promoted.version if promoted else None,
-        findings=split_findings + findings,
+        findings=findings,
         comparison_error=error,
         has_fault=bool(error) or any(finding.is_fault for finding in findings),
     )

@@ -122,13 +122,23 @@ def read_job_table(
     """`"latest"` starts cold if the rows that trained `parent` cannot be identified."""
     holdout = read_job_holdout(spec, parent, promoted)
     if not (parent and holdout.warm_start_error):
-        return JobTable(holdout, parent, [])
+        return JobTable(holdout, parent, _list_copy_findings(holdout, promoted))
     cause = f"version {parent.version} {holdout.warm_start_error}"
     if spec.warm_start_version != "latest":
         raise JobFileError(f"the job cannot start warm: {cause}")
     del holdout  # It has the parent's features, so the table is read again.
     finding = DataFinding(kind="cold_start", text=f"started cold: {cause}"[:MAX_FINDING_LENGTH])
-    return JobTable(read_job_holdout(spec, None, promoted), None, [finding])
+    holdout = read_job_holdout(spec, None, promoted)
+    return JobTable(holdout, None, [finding, *_list_copy_findings(holdout, promoted)])
+
+
+def _list_copy_findings(holdout: SplitHoldout, promoted: TrainedModel | None) -> list[DataFinding]:
+    """With a promoted model, `list_score_findings` decides whether the distinct rows suffice."""
+    text = (
+        f"every row occurs a multiple of {holdout.copy_count} times, so its intervals and "
+        "thresholds rest on fewer rows than it has; remove the copies"
+    )
+    return [DataFinding(kind="size", text=text, is_fault=not promoted)] * (holdout.copy_count > 1)
 
 
 def adapt_job_table(
@@ -166,7 +176,8 @@ def read_job_holdout(
     if parent:
         return read_table(parent_spec=parent.feature_spec)
     holdout = read_table()
-    return replace(holdout, spec=add_square_terms(spec.model, holdout.spec))
+    model = resolve_model(spec, None, holdout.spec, fraud_ceiling=0).model
+    return replace(holdout, spec=add_square_terms(model, holdout.spec))
 
 
 def check_chunk_count(spec: JobSpec, holdout: Holdout) -> None:

@@ -397,23 +397,6 @@ def list_source_lookups(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[in
     return _join_sources(old_spec, new_spec, get_size, list_sources) if has_weights else []
 
 
-def has_equal_layout(old_spec: FeatureSpec, new_spec: FeatureSpec) -> bool:
-    """Return whether the specs have equal sizes, and no input or lookup value has moved."""
-
-    def list_keys(spec: FeatureSpec) -> list[tuple[str, Hashable]]:
-        keys = [(f.column, key) for f in spec.features for key in _list_input_keys(f)]
-        categorical = (f for f in spec.features if isinstance(f, CategoricalFeature))
-        return keys + [(f.column, value) for f in categorical for value in f.lookup_values]
-
-    old_keys, new_keys = list_keys(old_spec), list_keys(new_spec)
-    old_indexes = {key: index for index, key in enumerate(old_keys)}
-    return (
-        [column for column, _ in old_keys] == [column for column, _ in new_keys]
-        and old_spec.list_lookup_inputs() == new_spec.list_lookup_inputs()
-        and all(old_indexes.get(key, index) == index for index, key in enumerate(new_keys))
-    )
-
-
 def _join_sources(
     old_spec: FeatureSpec,
     new_spec: FeatureSpec,

@@ -28,7 +28,7 @@ from fedauc.data.features.spellings import (
     expand_java_code,
 )
 from fedauc.data.features.value_matching import KeyRules, Value
-from fedauc.data.fitting.inference import MAX_CATEGORIES, MIN_CATEGORY_ROWS
+from fedauc.data.fitting.inference import MAX_CATEGORIES, MAX_CODE_COUNT, MIN_CATEGORY_ROWS
 
 MIN_CATEGORIES_PER_COLUMN = 8  # Raises MAX_CATEGORIES for a table with many text columns.
 # A column with more listed values has LARGE_COLUMN_CATEGORIES indicators.
@@ -36,11 +36,12 @@ MAX_CATEGORIES_PER_COLUMN = 128
 LARGE_COLUMN_CATEGORIES = 16
 # No customer has this many of a consortium's held-out rows, so such a value names no person.
 MIN_LISTED_ROWS, MIN_LISTED_SHARE = 50, 0.005
+# A held-out table is a sample, so it has fewer rows than this of nearly every customer.
+MIN_IMPERSONAL_ROWS = 10
 ALWAYS_LISTED_SHARE = 0.1  # Applies to tables of under 500 rows.
 BUCKETS_PER_VALUE = 32  # Within the limit, about 3% of the values share a bucket.
 # Without lookup weights, a column gets this many per value of all members, and the spare ones.
 COUNTED_BUCKETS_PER_VALUE, SPARE_BUCKET_COUNT = 4, 2048
-UNUSED_VALUE_PREFIX = "unused value #"  # With an index, it fills a position without a value.
 _IMPERSONAL_KEYS = {"0", "1", *TRUE_SPELLINGS, *FALSE_SPELLINGS, *MISSING_SPELLINGS}
 
 
@@ -57,7 +58,7 @@ class CategoricalColumn:
         """`counts` is empty for an inherited column that now holds identifiers."""
         self._parent, self._is_public = parent, is_public
         self._inherits_texts = is_public or bool(parent and parent.lists_only_frequent_values)
-        has_hashes = parent and parent.has_unlisted_values
+        self._has_inherited_hashes = has_hashes = bool(parent and parent.has_unlisted_values)
         # An inherited digest of an unfolded `ß` matches no cell, so its value starts in a bucket.
         self._rules = KeyRules(parent.has_long_codes if parent and has_hashes else True)
         self._counts: dict[str, int] = {}
@@ -89,6 +90,18 @@ class CategoricalColumn:
         repeated_count = sum(count >= MIN_CATEGORY_ROWS for count in self._counts.values())
         has_buckets = not is_public and repeated_count > len(texts)
         self._hashed_count = len(self._counts) if has_buckets else 0
+        self._hidden_texts = self._counts.keys() - texts
+
+    def may_hold_customers(self) -> bool:
+        """Return whether the column would newly get buckets for many values of very few rows."""
+        if not self._hashed_count or self._has_inherited_hashes:
+            return False
+        counts = [self._counts[text] for text in self._hidden_texts]
+        impersonal_count = sum(count for count in counts if count >= MIN_IMPERSONAL_ROWS)
+        return len(counts) > MAX_CODE_COUNT and 2 * impersonal_count < sum(counts)
+
+    def withhold_buckets(self) -> None:
+        self._hashed_count = 0
 
     def is_inheritable(self, value: Value) -> bool:
         """Return whether the new spec may have this value of the parent."""
@@ -149,21 +162,6 @@ class CategoricalColumn:
             or bool(self._parent and self._parent.has_hidden_point_codes),
             has_long_codes=self._rules.expands_java_codes,
             folds_sharp_s=self._rules.folds_sharp_s,
-        )
-
-    def remove_rare_values(self, parent: CategoricalFeature) -> CategoricalFeature:
-        """Replace the texts that a fit would not inherit, without moving any other value."""
-        values = tuple(
-            value
-            if isinstance(value, int) or self.is_inheritable(value)
-            else f"{UNUSED_VALUE_PREFIX}{index}"
-            for index, value in enumerate(parent.categories + parent.lookup_values)
-        )
-        return replace(
-            parent,
-            categories=values[: len(parent.categories)],
-            lookup_values=values[len(parent.categories) :],
-            omits_rare_values=parent.omits_rare_values or not self._is_public,
         )
 
 

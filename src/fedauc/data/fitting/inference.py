@@ -14,6 +14,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedauc.data.batches.batch import Batch
+from fedauc.data.encoding.days import SERIAL_DAY_RANGE
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import normalize_column_name
 from fedauc.data.features.spellings import MISSING_CATEGORY, MISSING_SPELLINGS, merge_spellings
@@ -123,6 +124,9 @@ class Column:
         masks = (batch.parse_numbers(self.name)[1] for batch in self.batches)
         return sum(int(mask.sum()) for mask in masks if mask is not None)
 
+    def count_distinct_numbers(self) -> int:
+        return len(np.unique(self.numbers[~np.isnan(self.numbers)]))
+
     def require_numbers(self, remedy: str = "") -> NDArray[np.floating]:
         for batch in self.batches:
             if (is_invalid := batch.parse_numbers(self.name)[1]) is not None:
@@ -136,12 +140,17 @@ def is_named_as_code(column: str) -> bool:
     return bool(_IDENTIFIER_NAME.search(name)) or _is_code_name(name)
 
 
+def is_named_as_business(column: str) -> bool:
+    return bool(_BUSINESS_NAME.search(_split_words(column)))
+
+
 def may_be_quantity(column: Column) -> bool:
-    """Return whether only its name or its Parquet type makes a column of many integers a code."""
-    if column.count_text_cells() or len(np.unique(column.numbers)) <= MAX_CODE_COUNT:
+    """Return whether only its Parquet type, or the name of many integers, makes them codes."""
+    if column.count_text_cells() or (value_count := column.count_distinct_numbers()) <= 2:
         return False
-    is_padded = any(re.fullmatch(r"0\d+", text.strip()) for text in column.spelling_counts)
-    return _is_code_name(_split_words(column.name)) or not is_padded
+    if is_named_as_code(column.name):
+        return value_count > MAX_CODE_COUNT
+    return not any(re.fullmatch(r"0\d+", text.strip()) for text in column.spelling_counts)
 
 
 def count_inherited_categories(column: Column, is_declared: bool) -> Counter[str]:
@@ -150,7 +159,7 @@ def count_inherited_categories(column: Column, is_declared: bool) -> Counter[str
     if not is_declared and len(counts) > MAX_CODE_COUNT:
         name = _split_words(column.name)
         is_identifier = _IDENTIFIER_NAME.search(name) or _PERSONAL_NAME.search(name)
-        if is_identifier and not _BUSINESS_NAME.search(name):
+        if is_identifier and not is_named_as_business(name):
             return Counter()
     return counts
 
@@ -214,8 +223,8 @@ def _is_code_name(name: str) -> bool:
 
 
 def _is_date_range(minimum: float, maximum: float) -> bool:
-    """Match YYYYMMDD, Unix time, and the day numbers of spreadsheets from 1995 to 2050."""
-    return minimum >= 19_000_101 or 34_700 <= minimum <= maximum <= 54_800
+    """Match YYYYMMDD, Unix time, and the day numbers of spreadsheets."""
+    return minimum >= 19_000_101 or SERIAL_DAY_RANGE[0] <= minimum <= maximum <= SERIAL_DAY_RANGE[1]
 
 
 def _is_serial_number(values: NDArray[np.floating]) -> bool:

@@ -11,6 +11,7 @@
 The alternatives and their measurements are in journal/decisions/feature-encoding.md.
 """
 
+import logging
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
@@ -41,20 +42,26 @@ from fedauc.data.fitting.categories import (
     share_buckets,
 )
 from fedauc.data.fitting.inference import (
+    MAX_CODE_COUNT,
     MIN_CATEGORY_ROWS,
     Column,
     UnusableColumnError,
     count_inherited_categories,
     infer_column,
+    is_named_as_business,
+    is_named_as_code,
     may_be_quantity,
 )
 from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
 
+logger = logging.getLogger(__name__)
+
 MAX_LEVEL_COUNT = 12  # An integer column with at most this many values also gets indicators.
-MAX_LEVELS = 512  # Over all columns.
+MAX_LEVELS, MAX_QUANTITY_COUNT = 512, 256  # Over all columns.
 # Daily warm starts accumulate indicators that no longer occur. Past this count, they are dropped.
 MAX_STALE_INPUT_COUNT = 384
 _LISTED_REASON = "listed in features.ignore"
+_LINE_OUTPUT = 0.25  # At 1, the line cost unordered codes 0.01 AUC.
 _KNOT_QUANTILES = [NormalDist().cdf(score) for score in np.linspace(-3.5, 3.5, 29)]
 
 
@@ -85,7 +92,8 @@ def fit_spec(
             if old.quantity:
                 quantities[name] = old.quantity
             counts = count_inherited_categories(column, is_declared)
-            return CategoricalColumn(counts, old, is_public)
+            item = CategoricalColumn(counts, old, is_public)
+            return item if is_declared else _protect_customers(name, item)
         if is_declared:
             return CategoricalColumn(column.count_categories(), None, is_public)
         if key in inherited_reasons and key not in numeric_keys:
@@ -102,11 +110,15 @@ def fit_spec(
             if old is None:
                 raise
             return old
+        item = CategoricalColumn(values, None, is_public)
         if may_be_quantity(column):
             with suppress(UnusableColumnError):  # Long codes can all be equal as float32.
-                fitted = _fit_numeric(name, column.numbers, compute_min_listed_rows(values.total()))
-                quantities[name] = replace(fitted, levels=(), has_missing_indicator=False)
-        return CategoricalColumn(values, None, is_public)
+                min_listed_rows = compute_min_listed_rows(values.total())
+                numeric = _fit_numeric(name, column.numbers, min_listed_rows)
+                if not (item.values or is_named_as_code(name)) and item.may_hold_customers():
+                    return numeric  # No value could have a weight of its own.
+                quantities[name] = _create_quantity(numeric, column.count_distinct_numbers())
+        return _protect_customers(name, item)
 
     with create_array_executor(COLUMN_THREAD_COUNT) as executor:
         futures = {column: executor.submit(fit_column, column) for column in columns}
@@ -119,6 +131,9 @@ def fit_spec(
         except UnusableColumnError as error:
             reasons[column] = str(error)
 
+    for column in [name for name in fitted if name in quantities][MAX_QUANTITY_COUNT:]:
+        if column not in inherited:
+            del quantities[column]
     has_lookup_weights = not parent or parent.has_lookup_weights
     arguments = fitted, quantities, inherited, has_lookup_weights
     features = _create_features(*arguments, keeps_stale_inputs=False)
@@ -137,21 +152,20 @@ def fit_spec(
     return inherit_basis_counts(spec, parent) if parent else spec
 
 
-def update_hidden_values(
+def find_newly_hidden_column(
     batches: Sequence[Batch], spec: FeatureSpec, settings: FeatureSettings
-) -> FeatureSpec:
-    """Remove the rare texts of an inherited spec whose inputs must keep their indexes."""
+) -> str | None:
+    """Return a column for which `spec` lists a text that a fit on `batches` would not inherit."""
     public_columns = [*settings.public, *(feature.column for feature in settings.spec)]
     public_keys = set(map(normalize_column_name, public_columns))
-
-    def update_feature(feature: Feature) -> Feature:
-        if isinstance(feature, NumericFeature):
-            return feature
-        counts = count_inherited_categories(Column(batches, feature.column), is_declared=True)
+    for feature in spec.features:
         is_public = normalize_column_name(feature.column) in public_keys
-        return CategoricalColumn(counts, feature, is_public).remove_rare_values(feature)
-
-    return replace(spec, features=tuple(map(update_feature, spec.features)))
+        if isinstance(feature, CategoricalFeature) and not is_public:
+            counts = Column(batches, feature.column).merged_counts
+            column = CategoricalColumn(counts, feature, is_public=False)
+            if not all(map(column.is_inheritable, feature.categories + feature.lookup_values)):
+                return feature.column
+    return None
 
 
 def set_lookup_weights(
@@ -173,6 +187,18 @@ def set_lookup_weights(
     }
     features = tuple(refined.get(feature.column, feature) for feature in spec.features)
     return replace(spec, features=features, has_lookup_weights=has_lookup_weights)
+
+
+def _protect_customers(name: str, column: CategoricalColumn) -> CategoricalColumn:
+    """A bucket's weight would show whether a known customer had fraud."""
+    if not is_named_as_business(name) and column.may_hold_customers():
+        column.withhold_buckets()
+        logger.warning(
+            "column %r: its rare values may be customers, so they get no weights; if they are "
+            "not, list the column in features.categorical",
+            name,
+        )
+    return column
 
 
 def _create_features(
@@ -248,6 +274,15 @@ def _fit_numeric(
         levels=tuple(values[counts >= MIN_CATEGORY_ROWS].tolist()) if has_levels else (),
         has_missing_indicator=has_missing,
     )
+
+
+def _create_quantity(numeric: NumericFeature, value_count: int) -> NumericFeature:
+    """Few values would each be a knot, so they get a straight line between the rounded extremes."""
+    if value_count > MAX_CODE_COUNT:
+        return replace(numeric, levels=(), has_missing_indicator=False)
+    extremes = np.array([numeric.knots[0], numeric.knots[-1]], np.float32)
+    knots = _round_rare_knots(extremes, np.ones(2, np.bool_))
+    return NumericFeature(numeric.column, tuple(knots.tolist()), (-_LINE_OUTPUT, _LINE_OUTPUT))
 
 
 def _round_rare_knots(

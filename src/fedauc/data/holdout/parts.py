@@ -36,6 +36,7 @@ from fedauc.data.threads import create_array_executor
 MAX_MOVED_SHARE = 0.05  # Of the report's fraud rows. Fewer matches may be recurring fraud.
 # If more fraud rows than this equal exactly one other row, rows of two tables match by chance too.
 MAX_PAIRED_SHARE = 0.01
+MIN_COPIED_ROW_COUNT = 100  # The counts of fewer distinct rows may have a divisor by design.
 MAX_TRAINED_HASH_COUNT = 1 << 16
 MIN_COMPARED_COUNT = 200  # Fewer fraud rows cannot show a loss of 0.01 AUC.
 # Limits of a filter with legitimate rows. A row takes about 1.3 bytes, and each member gets a copy.
@@ -45,11 +46,12 @@ MAX_SENT_ROW_COUNT = 40_000_000
 
 @dataclasses.dataclass(frozen=True)
 class SplitHoldout(Holdout):
-    """Both texts are messages of a `RowIdentityError`."""
+    """Both texts continue "version N ...", as a `RowIdentityError` does."""
 
     warm_start_error: str = ""  # Why the parent's weights cannot be measured on the report rows.
     baseline_caveat: str = ""  # Why the promoted model may have trained on compared rows.
     is_compared: Mask | None = None  # The report rows that the promoted model's rule omits too.
+    copy_count: int = 1  # Over 1 if the table is a repetition of a smaller one.
 
 
 def split_table(
@@ -98,6 +100,7 @@ def split_table(
         warm_start_error=warm_start_error,
         baseline_caveat=caveat,
         is_compared=is_compared,
+        copy_count=_count_table_copies(table, spec),
     )
     if settings.has_member_rows:
         split = replace(split, last_day=None)  # Members also train on the selected later days.
@@ -281,6 +284,12 @@ def _hash_fraud_rows(table: HashedTable, spec: FeatureSpec) -> Hashes:
     hashes[_count_equal_rows(table, spec) > 1] = UNUSED_ROW_HASH
     ids = [table.hash_ids(spec.id_column)[table.labels]] if spec.id_column else []
     return np.stack([hashes, *ids])
+
+
+def _count_table_copies(table: HashedTable, spec: FeatureSpec) -> int:
+    """Valid tables have equal rows too, but the counts of those have no common divisor."""
+    counts = np.unique_counts(table.hash_values(spec.column_names)).counts
+    return int(np.gcd.reduce(counts)) if len(counts) >= MIN_COPIED_ROW_COUNT else 1
 
 
 def _count_equal_rows(table: HashedTable, spec: FeatureSpec) -> NDArray[np.intp]:

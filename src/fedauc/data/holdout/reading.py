@@ -25,7 +25,7 @@ from fedauc.data.features.spec import (
 from fedauc.data.features.split import resolve_reference_fraction
 from fedauc.data.fitting.inference import TableBatches, is_named_as_code
 from fedauc.data.fitting.profiling import profile_table
-from fedauc.data.fitting.spec_fitting import fit_spec, update_hidden_values
+from fedauc.data.fitting.spec_fitting import find_newly_hidden_column, fit_spec
 from fedauc.data.holdout.csv_confirmation import confirm_header
 from fedauc.data.holdout.parts import SplitHoldout, split_table
 from fedauc.data.splitting.hashed_table import HashedTable
@@ -126,6 +126,7 @@ def read_holdout(
     optional_columns += feature_settings.optional
     table = HashedTable(*rows, dataset.list_columns() + optional_columns)
     require_keys(table, settings)
+    hidden_column = None
     if spec is None:
         named_columns = [*other_columns, *known_columns, *earlier_columns]
         named_columns += [*feature_settings.numeric, *feature_settings.categorical]
@@ -140,7 +141,7 @@ def read_holdout(
     elif parent_spec:
         spec = inherit_basis_counts(spec, parent_spec)
     elif inherited:
-        spec = update_hidden_values(rows[0], spec, feature_settings)
+        hidden_column = find_newly_hidden_column(rows[0], spec, feature_settings)
     if spec.statistics is None:
         spec = msgspec.structs.replace(spec, statistics=profile_table(rows[0], spec, label))
     spec = waive_changed_units(spec, promoted_spec)
@@ -155,6 +156,9 @@ def read_holdout(
         separate = HashedTable(*reference_rows, reference_dataset.list_columns() + optional_columns)
         require_keys(separate, settings)
     holdout = split_table(table, separate, settings, spec, inherited, promoted_spec)
+    if hidden_column and not holdout.warm_start_error:  # A fixed layout can gain no buckets.
+        cause = f"lists rare values of column {hidden_column!r}, which features.public lacks"
+        holdout = replace(holdout, warm_start_error=cause)
     if promoted_spec:
         present = [*dataset.list_columns(), *promoted_spec.optional_columns]
         if missing := exclude_columns(promoted_spec.column_names, present):

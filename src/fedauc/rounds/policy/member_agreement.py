@@ -74,10 +74,11 @@ def check_recorded_aucs(
     is_better_warm_start = difference.low > 0 and job.parent_version == version
     if is_better_warm_start and estimate_member_auc(first.snapshot.pool_entries):
         old_versions = [first]
-    if not (comparison := _compare_member_aucs(old_versions, new_versions)):
-        return
-    old, new, standard_error = comparison
-    if old - new > max(MAX_AUC_LOSS, 2 * standard_error):
+    old_entries, new_entries = (
+        [item.snapshot.pool_entries for item in items] for items in (old_versions, new_versions)
+    )
+    if fall := find_member_auc_fall(old_entries, new_entries):
+        old, new = fall
         yield (
             f"since version {version}, the AUC went from {earlier.metrics.auc:.3f} to "
             f"{record.metrics.auc:.3f} on the held-out table, and fell from {old:.3f} to "
@@ -118,20 +119,21 @@ def _list_final_versions(record: VersionCommitted, reader: RecordReader) -> list
     return list_scored_versions(record, reader)[:count] or [record]
 
 
-def _compare_member_aucs(
-    old_versions: list[VersionCommitted], new_versions: list[VersionCommitted]
-) -> tuple[float, float, float] | None:
-    """Return the mean AUC of each list, and a bound on the standard error of their difference."""
+def find_member_auc_fall(
+    old_entries: list[bytes], new_entries: list[bytes]
+) -> tuple[float, float] | None:
+    """Return the mean AUC of each list of pool entries, if the second is clearly lower."""
     estimates = []
-    for index in range(max(len(old_versions), len(new_versions))):
-        entries = [v[index % len(v)].snapshot.pool_entries for v in (old_versions, new_versions)]
+    for index in range(max(len(old_entries), len(new_entries))):
+        entries = [items[index % len(items)] for items in (old_entries, new_entries)]
         if all(pair := (estimate_member_auc(*entries), estimate_member_auc(*reversed(entries)))):
             estimates.append(pair)
     if not estimates:
         return None
     aucs, counts = np.array(estimates).mean(axis=0).T
-    variances = abs(aucs * (1 - aucs)) / (counts * [len(old_versions), len(new_versions)])
-    return aucs[0], aucs[1], math.sqrt(variances.sum())
+    variances = abs(aucs * (1 - aucs)) / (counts * [len(old_entries), len(new_entries)])
+    is_lower = aucs[0] - aucs[1] > max(MAX_AUC_LOSS, 2 * math.sqrt(variances.sum()))
+    return (aucs[0], aucs[1]) if is_lower else None
 
 
 def _bound_separation(auc: float, fraud_row_count: int, direction: int) -> float:
