@@ -1,9 +1,9 @@
 """Limits members' pull on the lookup weights that the reference does not confirm.
 
 Invariant: no update's rows pull on those weights more than `MAX_PULL` harder than the median
-member's do, apart from a small shared budget. A false weight lasts only while gradients keep
-pulling on it, and their pull grows with the weight. A lower multiplier reduces both, so the limit
-cannot confirm itself. See journal/decisions/margin-with-lookup-columns.md.
+member's do, apart from their privacy noise and a small shared budget. A false weight lasts only
+while gradients keep pulling on it, and their pull grows with the weight. A lower multiplier reduces
+both, so the limit cannot confirm itself. See journal/decisions/margin-with-lookup-columns.md.
 """
 
 import numpy as np
@@ -12,22 +12,24 @@ from fedauc.screening.budget import select_restored
 from fedauc.screening.cohort import Cohort, Vector
 from fedauc.screening.interface import PULL_INDEX
 
-# Fewer reference fraud rows confirm almost no weight, so honest members' noise would exceed the
-# limit. The first count is for a stated margin, and the second for the step rows among those.
-MIN_REFERENCE_FRAUD_COUNT, MIN_STEP_FRAUD_COUNT = 900, 600
 MAX_PULL = 0.15  # The mean of the rows' unconfirmed lookup terms, in units of the score.
 NOISY_ROW_COUNT = 128  # A batch of this size has as much again by chance.
+MAX_NOISE_Z_SCORE = 3.0
 SHARED_PULL = 0.01  # All updates together may add this to the sum's pull beyond their limits.
 
 
 def compute_pull_factors(cohort: Cohort) -> Vector:
-    if not (cohort.reference and cohort.reference.has_pull_vector):
+    if not (cohort.reference and cohort.reference.pull_deviations):
         return np.ones(len(cohort.shares))
     pulls = -cohort.products[..., PULL_INDEX]
+    group_weights = cohort.updates["class_weights"] / cohort.group_shares
+    variances = np.square(cohort.reference.pull_deviations) / group_weights.clip(1)
     for index in np.flatnonzero(cohort.shares.any(axis=0)).tolist():
-        pulls[:, index] -= np.median(pulls[cohort.select_group_terms(index), index])
+        terms = cohort.select_group_terms(index), index
+        pulls[:, index] -= np.median(pulls[terms])
+        variances[:, index] += np.pi / 2 * np.median(variances[terms]) / len(terms[0])
     limits = MAX_PULL * np.sqrt(1 + NOISY_ROW_COUNT / cohort.updates["batch_sizes"].clip(1))
-    limits = cohort.combine_classes(limits)
+    limits = cohort.combine_classes(limits + MAX_NOISE_Z_SCORE * np.sqrt(variances))
     effects = (cohort.shares * pulls).sum(axis=1).clip(limits)
     is_restored = select_restored((effects - limits) / SHARED_PULL)
     return np.where(is_restored, 1, (limits / effects) ** 2)  # Exceeding the limit is useless.

@@ -123,6 +123,17 @@ def test_dense_model_has_exact_row_norms(name):
     assert metric.compute_row_norms(model, weights, rows) == pytest.approx(squares**0.5, rel=0.04)
 
 
+@pytest.mark.parametrize("name", MODELS)
+def test_noise_deviation_is_that_of_the_products_with_drawn_noise(name):
+    model, generator = MODELS[name], np.random.default_rng(0)
+    jacobian = model.compute_jacobian(model.initialize_weights(0), draw_rows(generator, 50))
+    metric = RowMetric(fit_metric_factors(model, jacobian, np.ones(50, np.float32), 0.1), 0)
+    samples = np.array([metric.draw_noise(generator) for _ in range(2000)])
+    for vector in generator.standard_normal((5, model.parameter_count), np.float32):
+        expected = (samples @ vector).std()
+        assert metric.compute_noise_deviation(vector) == pytest.approx(expected, rel=0.06)
+
+
 def test_metric_of_a_narrow_matrix_is_about_as_large_as_one_gradient():
     model = create_model(ModelSettings(hidden_sizes=(8,)), 2000)
     rows = np.random.default_rng(0).standard_normal((64, 2000), np.float32)

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from fedauc.algorithms.factory import MAX_DEFAULT_UNIT_COUNT, create_spec_model
 from fedauc.algorithms.hyperparameters import select_hyperparameters
 from fedauc.rounds.state.records import JobDescription
-from fedauc.screening.lookups import MIN_REFERENCE_FRAUD_COUNT
 from fedauc.screening.margin import MARGINS, WORKING_SET_MARGINS, get_margin
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.leader.term_selection import get_wide_network
@@ -26,14 +25,7 @@ def describe_margin(job: JobDescription, reference_fraud_row_count: int) -> str:
     is_wide = get_wide_network(model, hyperparameters) is not None
     prefix = f"With {reference_fraud_row_count:,} reference fraud rows"
     prefix += " and a working set" * is_wide
-    margin = get_margin(reference_fraud_row_count, is_wide)
-    has_few_rows = reference_fraud_row_count < MIN_REFERENCE_FRAUD_COUNT
-    if margin and has_few_rows and job.feature_spec.list_lookup_inputs():
-        return (
-            "No margin applies against hostile members, because a lookup column requires "
-            f"{MIN_REFERENCE_FRAUD_COUNT} reference fraud rows."
-        )
-    if margin:
+    if margin := get_margin(reference_fraud_row_count, is_wide):
         text = (
             f"{prefix}, the margin against 5% hostile members is {margin.large_set} AUC, relative "
             "to a job without those members."

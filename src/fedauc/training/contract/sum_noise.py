@@ -97,6 +97,11 @@ class SumNoise(msgspec.Struct, dict=True):
         ratios = [item.row_deviation / item.max_coefficient if item else 0 for item in self.classes]
         return np.asarray(np.divide(ratios, self.loss_scale * self.typical_norm))
 
+    def compute_product_deviations(self, vector: FloatArray) -> list[float]:
+        """Return, by class, the deviation of one row's noise in the product with `vector`."""
+        deviation = self.metric.compute_noise_deviation(vector)
+        return [item.row_deviation * deviation if item else 0.0 for item in self.classes]
+
     def add_noise(
         self,
         gradients: FloatArray,

@@ -15,15 +15,14 @@ from fedauc.algorithms.objectives import PAIR_OBJECTIVES
 from fedauc.algorithms.scores import GRID
 from fedauc.masking.codec import MIN_GRADIENT_NORM, Aggregate
 from fedauc.masking.quantization import Vectors, quantize_vectors
-from fedauc.screening.interface import RANDOM_VECTOR_COUNT
-from fedauc.screening.lookups import MIN_STEP_FRAUD_COUNT
+from fedauc.screening.interface import RANDOM_VECTOR_COUNT, PullVector
 from fedauc.training.contract.broadcast import Broadcast
 from fedauc.training.contract.interface import TrainingPlan
-from fedauc.training.contract.sum_noise import RoundLoss, create_sum_noise
+from fedauc.training.member.local import compute_class_gradient
 from fedauc.training.leader.problem import RoundProblem
 from fedauc.training.leader.reference import CoordinatorRows, ReferenceGradients
+from fedauc.training.contract.sum_noise import RoundLoss, create_sum_noise
 from fedauc.training.leader.sum_planner import PlannedSum, PlannerState, SumPlanner, SumRules
-from fedauc.training.member.local import compute_class_gradient
 
 MAX_SUM_NORM_RATIO = 4  # Of an honest aggregate to the gradient of the probe rows.
 # By class. A member's highest score belongs to one row in most rounds, which noise alone does not
@@ -110,10 +109,11 @@ class RoundPlanner(SumPlanner[PreparedRound]):
         generator: np.random.Generator,
     ) -> PreparedRound:
         model, step_rows, pull_vector = problem.working_set.model, self._rows.step, None
-        has_fraud_rows = step_rows and len(step_rows[0]) >= MIN_STEP_FRAUD_COUNT
-        if reference and step_rows and has_fraud_rows and isinstance(model, LookupModel):
-            weights, gradients = problem.broadcast.weights, reference.shard_gradients
-            pull_vector = model.create_pull_vector(weights, step_rows[0], gradients)
+        if reference and step_rows and isinstance(model, LookupModel):
+            weights, noise = problem.broadcast.weights, problem.broadcast.sum_noise
+            values = model.create_pull_vector(weights, step_rows[0], reference.shard_gradients)
+            deviations = noise.compute_product_deviations(values) if noise else [0.0, 0.0]
+            pull_vector = PullVector(values, deviations)
         values = self.screening.create_vectors(
             reference,
             problem.local.curvature.kronecker,
