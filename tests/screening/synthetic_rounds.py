@@ -35,6 +35,7 @@ class Rounds:
         self.generator = np.random.default_rng(0)
         self.class_weights = np.full((MEMBER_COUNT, 2), 100.0)
         self.class_weights[:3] = 1000
+        self.sampling_errors = np.ones((MEMBER_COUNT, 1, 1))  # Relative to that of one batch.
         self.group_indexes = np.arange(2 * MEMBER_COUNT).reshape(-1, 2)
         self.is_uncovered = np.zeros(PARAMETER_COUNT, bool)
         self.restore_state(b"")
@@ -60,7 +61,9 @@ class Rounds:
         vectors = self.leader.create_vectors(
             reference if self.has_reference else None, IDENTITY, SHIFT_DIRECTION, self.generator
         )
-        gradients = self.draw_gradients(MEMBER_COUNT) + common_offset
+        gradients = self.draw_gradients(MEMBER_COUNT)
+        gradients[..., :-1] *= self.sampling_errors
+        gradients = gradients + common_offset
         gradients[:3, 0] += offset
         sizes = np.full((MEMBER_COUNT, 2), BATCH_SIZE)
         codes = np.zeros(sizes.sum(), np.int16)
