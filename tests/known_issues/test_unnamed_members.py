@@ -3,7 +3,7 @@
 import pytest
 
 from tests.screening.consortia import create_overlapping_consortium
-from tests.screening.score_attacks import report_extreme_scores, reverse_labels, run_attack
+from tests.screening.score_attacks import reverse_labels, run_attack
 from tests.training.support import create_consortium
 
 EXPECTED_FAILURE = pytest.mark.xfail(
@@ -21,12 +21,6 @@ def test_small_member_with_reversed_gradients_is_named(has_screener):
     consortium = create_consortium([(32, 32)] + [(100, 200)] * 20)
     named, _ = run_attack(consortium, reverse_gradients, has_screener)
     assert named == {0}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="true scores have half of that mass")
-def test_fraud_unit_with_extreme_scores_is_named_if_the_classes_overlap():
-    consortium = create_overlapping_consortium((32, 0), overlap_interval=2)
-    assert run_attack(consortium, report_extreme_scores, has_screener=True, sum_noise=0)[0] == {0}
 
 
 @pytest.mark.xfail(

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from tests.screening.consortia import create_overlapping_consortium
 from tests.screening.score_attacks import (
     keep_update,
     report_extreme_scores,
@@ -52,3 +53,8 @@ def test_fraud_unit_with_true_extreme_scores_is_not_named(shift_factor):
     unit, bank = consortium.members[:2]
     unit.positive[:] += shift_factor * (bank.negative.mean(axis=0) - bank.positive.mean(axis=0))
     assert not run_attack(consortium, keep_update, has_screener=True, sum_noise=0)[0]
+
+
+def test_fraud_unit_with_extreme_scores_is_named_if_the_classes_overlap():
+    consortium = create_overlapping_consortium((32, 0), overlap_interval=2)
+    assert run_attack(consortium, report_extreme_scores, has_screener=True, sum_noise=0)[0] == {0}

@@ -29,14 +29,16 @@ named in its third hostile round on three seeds of three, against none before.
 **Cost.** None was found. The final weights were bit-identical in 48 honest jobs in which a member with one class had rows at or far beyond the other class.
 In five honest jobs with over 160 members with one class, and 250 reference fraud rows or slow holders of patterns that the reference lacks, no mean was outside the range.
 
+If the classes overlap, true scores have over half of the largest mass, so twice the gradient's mass was still out of reach: .66 against .46. Such a mean now needs only the
+ratio of 1.2 that the scores' noise explains. `test_fraud_unit_with_extreme_scores_is_named_if_the_classes_overlap` was the expected failure, and passes.
+
 ## Open
 
-`tests/known_issues/test_unnamed_members.py` shows all three.
+`tests/known_issues/test_unnamed_members.py` shows both.
 
 - **A small member's reversed gradient, with true scores.** With 32 of 512 rows, it gives its group 7/8 of the honest mean, whichever member of that size sent it.
   So one round's products cannot name it. Smaller groups without a cause would expose honest members. **Failed attempt:** each member's mean mass over its random groups.
   On six seeds, the attacker's was the lowest: .09 to .13 below the median's after 16 rounds, as a sum of both classes' ratios. But an honest member's was .05 to .11 below it without an attack,
   so no threshold separates them. After five rounds the ranges overlap too.
-- **Extreme scores of a small member with only fraud rows, without sum noise, if the classes overlap.** True scores then have half of the largest mass or more.
 - **Reversed labels with 33 fraud rows.** That member never became a suspect. Three replicas name it only in its 13th round. [One cause is fixed](reversed-labels-with-full-weight.md).
   **Failed attempt:** a reversal of two standard errors instead of three. It named that member on 9 of 10 seeds instead of none, but also an honest holder of a pattern with 40 fraud rows on 5 of 20 instead of none.
