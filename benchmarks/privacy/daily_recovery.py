@@ -39,6 +39,8 @@ RANKING_SUM_COUNT = 10  # The sums whose weights decide which legitimate rows ar
 
 def load_all_days(arguments):
     """Return a consortium with the rows of all days."""
+    if arguments.data_directory:
+        return load_consortium(arguments.data_directory, TrainingSettings())
     directory, window_days = arguments.work_directory / "data", arguments.window_days
     growth = 1 + (DAY_COUNT - 1) / window_days if window_days else 1
     settings = SyntheticSettings(
@@ -73,7 +75,7 @@ def select_day(source, day, window_days):
         members.append(MemberRows(positive, negative, (len(positive), rows.row_counts[1])))
     positive_count, negative_count = DAILY_HOLDOUT_ROW_COUNTS
     indexes = np.r_[
-        np.flatnonzero(source.holdout_labels)[day * positive_count :][:positive_count],
+        np.roll(np.flatnonzero(source.holdout_labels), -day * positive_count)[:positive_count],
         generator.choice(np.flatnonzero(~source.holdout_labels), negative_count, replace=False),
     ]
     return replace(
@@ -116,6 +118,7 @@ def load_jobs(source, arguments):
             consortium = select_day(source, day, arguments.window_days)
             rounds, weights = record_day(consortium, settings, day, weights)
             jobs.append(rounds)
+        path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(pickle.dumps(jobs))
     return pickle.loads(path.read_bytes())
 
@@ -175,6 +178,7 @@ def main():
     class_names = ["fraud", "legitimate"]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("work_directory", type=Path, help="Caches one data set and its jobs.")
+    parser.add_argument("--data-directory", type=Path, help="Replaces the generated data set.")
     parser.add_argument("--preset", choices=["mixed", "regional", "cards"], default="mixed")
     parser.add_argument("--rows", type=int, default=1_000_000, help="Of all members.")
     parser.add_argument("--fraud-rows", type=int, default=1000, help="Of all members, per job.")
