@@ -66,4 +66,17 @@ A large job has [no lookup weights](counted-values.md). `merchant_substitution` 
 
 With about 100 reference fraud rows and eight honest members, it lowered a random member to as little as 0.03 in a fifth to a half of the rounds. That denied a warm start its promotion in 7 of 44 runs of
 `test_changes_of_all_tables_pass_with_a_cold_start_and_one_manual_promotion`, against 0 of 22 before the screen. The likely cause is the members' privacy noise, which the limit ignores.
-The screen now needs 600 step fraud rows, and a smaller reference gets no margin with lookup weights. That is a threshold, not a cure: the limit should include the noise along the pull vector.
+A first repair screened only jobs with 600 step fraud rows, and stated no margin for the others.
+
+**The noise was the whole pull.** Divided by the deviation of their privacy noise along the pull vector, the honest members' pulls were standard normal. That deviation was 5 to 20 per row, so a member
+with 50 rows had a pull of 1 by chance, against a limit of 0.3. Empty buckets cause it: their weights follow the noise, and no reference row confirms them.
+The leader now computes the deviation from the noise's factors, and the limit includes three such deviations of the member and of the median. The threshold is gone.
+
+| Eight members, 100 reference fraud rows; two seeds | Mean honest weight | AUC |
+|---|---|---|
+| The limit without the noise | .83, .87 | .9030, .8872 |
+| **With it** | 1.00, 1.00 | .9066, .8932 |
+
+A member that adds no noise can use that allowance for a lasting pull. The bound on each weight still applies. With 250 reference fraud rows, one seed of rules-40k lost .0039 AUC and .029 recall
+to `padded_lookup_injection` with `false_split`, and .0005 and .009 to `lookup_noise@2` with `leaf_reversal@5`.
+`test_privacy_noise_of_a_small_consortium_is_no_pull` fails on all its six seeds without the allowance.

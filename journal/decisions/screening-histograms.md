@@ -140,3 +140,28 @@ ended with the network alone. Now opposition counts for every member, and a stag
 
 **Open.** With the same table, `ipm` members with a tenth of the legitimate rows were excluded, and 14 honest members were named from round 69 on. I did not trace it; it resembles the feedback above, beyond the credit.
 On card_window, `input_injection` made the network stage lower 44% of the honest weight, and the boosting stage inherited that. Letting such weights recover would release the attackers too, and was not tried.
+
+## The step rows confirm an excess
+
+Both open cases were traced on card_window-900k, with the seed 80401. The [noise screen](../bugs/screening/noise-screen-blames-large-members.md) had lowered the large members. The named members were small banks that
+refer their fraud to an investigation unit. When an excluded member unbalanced their region, the alignment screen lowered one. The next proposals raised that region's scores, and all its banks opposed them, by up to 57 times
+the limit along the proposed values. They lost their weight, so the rules raised the region again. In six rounds, the feedback was beyond the credit and the budget.
+
+An attacker that reverses the leaves opposes the proposals in the same way, so no statistic of the members separates the two. The step rows do:
+
+| Support of the proposed values, in class masses | The screened sum | With the lowered members | The step rows |
+|---|---|---|---|
+| The feedback, rounds 58 to 61 | .17, .19, .15, .06 | -.02, -.15, -.40, -.72 | .08, -.08, -.28, -.63 |
+| `leaf_reversal@5`, rounds 46 to 58 | .18, .10, .07, .09 | .00, -.03, -.04, -.02 | .15, .13, .12, .14 |
+
+The step rows' standard error is about .04. If they differ from the screened sum by 1.5 such errors, lowered members whose support closes the difference get their weight back for that round, as far as it closes.
+Their effect on the cells and the leaves must be smaller than that on the support, so a false confirmation admits no more than the difference. A confirmed round is no evidence for a finding, and lowers the alignment penalty.
+
+| One run each | Before: AUC after 90 rounds; honest members named | With the confirmation |
+|---|---|---|
+| `input_injection@1`, `false_split@2` and `leaf_reversal@-2`, with an honest unit at 1/16 | .937; 7 | .9405; 0 |
+| `leaf_reversal@5` (mean hostile weight) | .9451; 0 (.47) | .9455; 0 (.62) |
+
+**Not built.** A lower limit on each leaf's mass from the step rows would act on the cause, but drift would make it bind in honest jobs.
+
+**Left.** The confirmation stops the growth of the feedback, and not its start. In the last run, and under a large set's `shared_noise`, a few small banks still had 1/16 or less for most of the stage, without a finding.

@@ -1,14 +1,17 @@
 """The boosting stage's screens, in whole jobs and on simulated products."""
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedauc.screening.alignment import compute_alignment_factors
 from fedauc.screening.findings import EVIDENCE_KEY
-from fedauc.screening.histograms import CELLS, INHERITED_KEY, screen_histograms
-from fedauc.screening.interface import VECTOR_COUNT
+from fedauc.screening.histograms import INHERITED_KEY, screen_histograms
+from fedauc.screening.interface import CELLS, SUPPORT, VECTOR_COUNT
+from fedauc.screening.leader import ScreeningState, create_boosting_state
 from fedauc.screening.margin import MARGINS
-from fedauc.screening.messages import UPDATE_DTYPE, Request
+from fedauc.screening.messages import UPDATE_DTYPE, Request, StepSummary
 from fedauc.screening.norm import NormScreen
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.simulation.attacks.coalition import ATTACKS
@@ -78,6 +81,28 @@ def test_member_that_the_network_stage_named_keeps_its_low_weight(consortium):
     attacks = ["sign_flip", f"stop@{NETWORK_ROUND_COUNT}"]
     results = run_stage(consortium, attacks, start_version=0, rounds=14, boosting_rounds=8)
     assert get_multipliers(results)[:, HOSTILE_MEMBERS].max() <= 1 / 16
+    for result in results:
+        assert {finding.member_index for finding in result.snapshot.findings} == {*HOSTILE_MEMBERS}
+
+
+@pytest.mark.parametrize(
+    ("penalties", "multiplier", "expected_multiplier"),
+    [
+        ({"reference": 4}, 4 / 16, 1),
+        ({"noise": 40}, 1 / 16, 1),
+        ({}, 1 / 16, 1),
+        ({"reference": 6}, 2 / 16, 2 / 16),
+        ({"reference": 13}, 0, 0),
+        ({EVIDENCE_KEY: 3}, 6 / 16, 6 / 16),
+    ],
+)
+def test_only_a_finding_or_high_penalties_outlast_the_network_stage(
+    penalties, multiplier, expected_multiplier
+):
+    state = ScreeningState(penalties={name: bytes([value]) for name, value in penalties.items()})
+    data = create_boosting_state(msgspec.msgpack.encode(state), np.array([1 - multiplier]), [])
+    inherited = msgspec.msgpack.decode(data, type=ScreeningState).penalties[INHERITED_KEY]
+    assert 1 - inherited[0] / 16 == expected_multiplier
 
 
 @pytest.mark.parametrize(
@@ -169,6 +194,42 @@ def test_rare_excess_costs_no_weight_but_a_lasting_one_does():
     rare, lasting = (screen_rounds([(8, -8)], ["gradients"], period=n)[0] for n in (30, 1))
     assert rare.min() == 1
     assert lasting[5:, 0].mean() < 0.5
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("offset", [-300, 300])
+def test_lasting_excess_along_the_proposed_values_needs_the_step_rows_confirmation(offset, seed):
+    """Five of 100 members differ from the others in their legitimate rows' support."""
+
+    def run_stage_rounds(confirmed_share, cell_offset=0):
+        generator, updates = np.random.default_rng(seed), np.zeros(100, UPDATE_DTYPE)
+        updates["class_weights"], updates["group_indexes"] = 1000, np.arange(200).reshape(100, 2)
+        penalties = dict.fromkeys(["gradients", "noise", EVIDENCE_KEY, INHERITED_KEY], bytes(100))
+        for _ in range(20):
+            mean = 200 * generator.normal(size=VECTOR_COUNT)
+            products = mean + generator.normal(size=(100, 2, VECTOR_COUNT))
+            products[:5, 1, SUPPORT] += offset
+            products[:5, 1, CELLS] += cell_offset * generator.normal(size=CELLS.stop)
+            step_products = mean + generator.normal(size=(2, VECTOR_COUNT))
+            step_products[1, SUPPORT] += confirmed_share * 0.05 * offset
+            step = StepSummary(step_products.tolist(), 2**0.5)
+            request = Request(updates.tobytes(), penalties, None, False, True, step)
+            reply = screen_histograms(request, products)
+            penalties = reply.penalties
+            yield np.mean(list(reply.multipliers[:5])) / 16
+
+    assert np.mean(list(run_stage_rounds(1))) > 0.85
+    assert 0.35 < np.mean(list(run_stage_rounds(0.5))) < 0.65
+    assert np.mean(list(run_stage_rounds(0))) < 0.1
+    assert np.mean(list(run_stage_rounds(1, cell_offset=3 * offset))) < 0.1
+
+
+def test_noise_penalty_lowers_a_weight_in_the_first_boosting_rounds():
+    state = msgspec.msgpack.encode(ScreeningState(penalties={"noise": bytes([0, 8, 16, 44])}))
+    data = create_boosting_state(state, np.array([0, 0.5, 0.75, 1]), [])
+    penalties = msgspec.msgpack.decode(data, type=ScreeningState).penalties["noise"]
+    factors = compute_alignment_factors(np.frombuffer(penalties, np.uint8))
+    assert factors.tolist() == [1, 1 / 2, 1 / 4, 1 / 16]
 
 
 def test_job_ends_with_its_best_rules_if_later_ones_do_harm(consortium, honest_results):

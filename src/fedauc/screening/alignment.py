@@ -19,11 +19,18 @@ PENALTY_RANGE, LOG_FACTORS = (96, 176), (0, -4)
 # A member's own half counts, as in a likelihood ratio. But one with this share of a class can
 # hold a signal alone, so only the other members' sum is evidence against it.
 LARGE_SHARE = 0.05
+CONFIRMED_EVIDENCE = -1.0
 TOLERATED_OPPOSITION = 0.2  # Colluders could otherwise cancel every proposed value.
 
 
 def compute_alignment_factors(penalties: NDArray[np.uint8]) -> Vector:
     return np.asarray(2 ** np.interp(penalties, PENALTY_RANGE, LOG_FACTORS))
+
+
+def compute_alignment_penalties(factors: NDArray[np.floating]) -> NDArray[np.uint8]:
+    """Return the least penalties that give `factors`, or the lowest factor."""
+    penalties = np.interp(-np.log2(factors), np.negative(LOG_FACTORS), PENALTY_RANGE)
+    return np.asarray(np.rint(penalties * (factors < 1)), np.uint8)
 
 
 def record_alignments(
@@ -32,11 +39,13 @@ def record_alignments(
     weights: Vector,
     typical_norms: Vector,
     oppositions: Vector,
+    confirmed_shares: Vector,
 ) -> None:
     """Update `penalties` in place. `products` are those with random vectors.
 
     `weights` are the terms' weights after screening, and `typical_norms` are by term.
     `oppositions` say how far each update pulls against the proposed values, relative to its limit.
+    `confirmed_shares` are evidence in the update's favor; see confirmation.py.
     """
     shares = weights / (weights.sum(axis=0) + TINY)
     means = np.einsum("uc,uck->ck", shares, products)
@@ -53,5 +62,6 @@ def record_alignments(
     products = (contributions * others).sum(axis=1)
     cosines = np.divide(products, norms, out=np.zeros(len(norms)), where=norms > 0).clip(-1, 1)
     evidence = cosines + (oppositions - TOLERATED_OPPOSITION).clip(0, 1)
+    evidence += confirmed_shares * (CONFIRMED_EVIDENCE - evidence)
     sums = np.rint(PENALTY_DECAY * penalties + PENALTY_PER_COSINE * evidence)
     penalties[:] = sums.clip(0, PENALTY_RANGE[1])

@@ -17,8 +17,9 @@ from numpy.typing import NDArray
 from fedauc.screening.alignment import compute_alignment_factors, record_alignments
 from fedauc.screening.budget import select_restored
 from fedauc.screening.cohort import Vector
+from fedauc.screening.confirmation import compute_confirmed_shares
 from fedauc.screening.findings import EVIDENCE_KEY, record_evidence
-from fedauc.screening.interface import MULTIPLIER_DENOMINATOR
+from fedauc.screening.interface import CELLS, LEAVES, MULTIPLIER_DENOMINATOR, SUPPORT
 from fedauc.screening.messages import UPDATE_DTYPE, Reply, Request
 from fedauc.screening.noise import NoiseScreen
 from fedauc.screening.norm import NormScreen
@@ -28,8 +29,6 @@ from fedauc.screening.vectors import TINY
 INHERITED_KEY = "inherited"
 # A large member differs from the consortium like a sample of one of these sizes. It is fitted.
 HETEROGENEITY_ROW_COUNTS = np.geomspace(8, 32_768, 13)
-# The vectors: random ones on the probes' cells, random ones on the leaves, and the proposed values.
-CELLS, LEAVES, SUPPORT = slice(11), slice(11, 15), slice(15, 16)
 MAX_RATIOS = 3.0, 4.5, 10.0  # Of each part's norm to its median. Fewer vectors vary more by chance.
 MIN_TYPICAL_RATIO = 1 / 3  # Of a part's typical distance to the cells', which have more noise.
 # In the sum's sampling errors. One false cell per probe needs little norm, so the first is small.
@@ -69,8 +68,14 @@ def screen_histograms(request: Request, products: Vector) -> Reply:
     costs = is_restorable * (1 - multipliers) * _compute_costs(terms)
     is_restored = is_restorable & select_restored(costs)
     multipliers[is_restored] = 1
+    removed_weights = is_restorable * (1 - multipliers)
+    confirmed_shares = compute_confirmed_shares(
+        request.step, products, updates["class_weights"], multipliers, removed_weights
+    )
+    multipliers += confirmed_shares * removed_weights
     if NormScreen.name in states:
-        reasons = _record_findings(terms, states[EVIDENCE_KEY], ~is_restored)
+        is_lowered = ~is_restored & (confirmed_shares == 0)
+        reasons = _record_findings(terms, states[EVIDENCE_KEY], is_lowered)
     numerators = np.rint(MULTIPLIER_DENOMINATOR * multipliers.clip(floors)).astype(np.uint8)
     for has_class in updates["class_weights"].T > 0:
         if not numerators[has_class].any():  # No decision empties a class.
@@ -79,7 +84,7 @@ def screen_histograms(request: Request, products: Vector) -> Reply:
         weights = updates["class_weights"] * numerators[:, None].astype(np.float64)
         oppositions = terms.supports @ (-1, 1) / (np.hypot(*terms.limits[..., -1].T) + TINY)
         arguments = products[..., CELLS], weights, terms.typical_norms, oppositions
-        record_alignments(states[NoiseScreen.name], *arguments)
+        record_alignments(states[NoiseScreen.name], *arguments, confirmed_shares)
     return Reply(numerators.tobytes(), {key: row.tobytes() for key, row in states.items()}, reasons)
 
 

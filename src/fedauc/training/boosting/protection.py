@@ -14,9 +14,13 @@ from fedauc.algorithms.model import FloatArray
 from fedauc.masking.codec import Aggregate
 from fedauc.masking.quantization import Vectors, quantize_vectors
 from fedauc.screening import scores
-from fedauc.screening.interface import RANDOM_VECTOR_COUNT
+from fedauc.screening.interface import RANDOM_VECTOR_COUNT, Finding
 from fedauc.screening.leader import create_boosting_state
-from fedauc.training.boosting.vectors import create_histogram_vectors
+from fedauc.training.boosting.vectors import (
+    compute_class_masses,
+    create_histogram_vectors,
+    estimate_support_error,
+)
 from fedauc.training.contract.boosting_broadcast import BoostingBroadcast
 from fedauc.training.contract.histogram_noise import HistogramNoise, count_useful_rows, create_noise
 from fedauc.training.contract.interface import TrainingPlan
@@ -63,10 +67,12 @@ class ClassMeans(NamedTuple):
     noise_deviations: tuple[float, float]  # Of one coordinate of `values` times `row_counts`.
 
 
-def convert_planner_state(plan: TrainingPlan, state: PlannerState) -> PlannerState:
-    """Return the stage's first state, from the network stage's last."""
+def convert_planner_state(
+    plan: TrainingPlan, state: PlannerState, findings: list[Finding]
+) -> PlannerState:
+    """Return the stage's first state, from the network stage's last state and `findings`."""
     removed_shares = Participation(plan.row_ceilings, state.participation).get_removed_shares()
-    data = create_boosting_state(state.screening, removed_shares)
+    data = create_boosting_state(state.screening, removed_shares, findings)
     return msgspec.structs.replace(state, screening=data, imputing_members=[])
 
 
@@ -144,7 +150,11 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
     def prepare_round(
         self, problem: BoostingProblem, generator: np.random.Generator
     ) -> PreparedHistograms:
-        values = create_histogram_vectors(problem.request, problem.step_means, generator)
+        request, step_means = problem.request, problem.step_means
+        values = create_histogram_vectors(request, step_means, generator)
+        masses = compute_class_masses(request, step_means).astype(np.float32)
+        support_error = estimate_support_error(request, problem.step_rows)
+        self.screening.record_step_means(step_means / masses[:, None], support_error)
         return PreparedHistograms(problem, quantize_vectors(values, RANDOM_VECTOR_COUNT, generator))
 
     def compute_class_means(

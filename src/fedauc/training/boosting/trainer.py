@@ -353,7 +353,7 @@ def start_boosting(
         FORMAT_VERSION,
         growth.state,
         schedule,
-        convert_planner_state(plan, network_state.planner),
+        convert_planner_state(plan, network_state.planner, snapshot.findings),
         network_state.learner.score_tables,
         snapshot.validation,
     )

@@ -4,13 +4,16 @@ Invariant: a random vector's entry is inversely proportional to its coordinate's
 a product's square measures an update's effect on the splits and on the leaves' values.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.screening.histograms import CELLS, LEAVES, SUPPORT
-from fedauc.screening.interface import VECTOR_COUNT
+from fedauc.algorithms.scores import interpolate_table
+from fedauc.screening.interface import CELLS, LEAVES, SUPPORT, VECTOR_COUNT
 from fedauc.trees.request import RoundRequest
+from fedauc.trees.rows import ScoredRows
 
 OVERLAP_VARIANCE_SHARE = 0.2  # Of a leaf vector's product. The leaves' sums have the rest.
 MIN_CELL_SHARE = 0.002  # Of a class's mass. The step rows cannot measure a smaller cell.
@@ -44,3 +47,10 @@ def compute_class_masses(request: RoundRequest, means: FloatArray) -> NDArray[np
     """Return each class's mean coefficient, which is the total of the root's first segment."""
     start, end = request.cell_starts[:2]
     return np.asarray(means[:, start:end].sum(axis=1, dtype=np.float64).clip(1e-20))
+
+
+def estimate_support_error(request: RoundRequest, step_rows: Sequence[ScoredRows]) -> float:
+    """Return `StepSummary.support_error`. The vector gives a row's terms a variance of about 1."""
+    pairs = zip(request.tables, step_rows, strict=True)
+    coefficients = [interpolate_table(table, rows.scores) + 1e-9 for table, rows in pairs]
+    return float(np.sqrt(sum(values @ values / values.sum() ** 2 for values in coefficients)))

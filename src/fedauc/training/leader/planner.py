@@ -18,11 +18,11 @@ from fedauc.masking.quantization import Vectors, quantize_vectors
 from fedauc.screening.interface import RANDOM_VECTOR_COUNT, PullVector
 from fedauc.training.contract.broadcast import Broadcast
 from fedauc.training.contract.interface import TrainingPlan
-from fedauc.training.member.local import compute_class_gradient
+from fedauc.training.contract.sum_noise import RoundLoss, create_sum_noise
 from fedauc.training.leader.problem import RoundProblem
 from fedauc.training.leader.reference import CoordinatorRows, ReferenceGradients
-from fedauc.training.contract.sum_noise import RoundLoss, create_sum_noise
 from fedauc.training.leader.sum_planner import PlannedSum, PlannerState, SumPlanner, SumRules
+from fedauc.training.member.local import compute_class_gradient
 
 MAX_SUM_NORM_RATIO = 4  # Of an honest aggregate to the gradient of the probe rows.
 # By class. A member's highest score belongs to one row in most rounds, which noise alone does not

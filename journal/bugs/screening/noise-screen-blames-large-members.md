@@ -1,0 +1,41 @@
+# The noise screen blamed the largest honest members, and the boosting stage kept their weights
+
+**Found by** the attack grid. Under `input_injection`, a `card_window` job lost 44% of the honest weight and .006 AUC. An all-honest job of that table lost up to 25% for ten rounds.
+
+**Cause.** In a large job, the members' sampling variance is a 25th of the reference's, so the limit on noise is about a tenth of the reference's variance. With drift, or with one more
+large step, the reference's own error exceeds it. The screen then looks for a culprit in ten products. A member with a fifth of the rows has a contribution of a third of that error, and correlates with it by chance.
+A log likelihood ratio of 0.7 removed 85% of its weight in one round. The sum then differed more from the reference, which implicated the next member.
+
+**Fix.** Evidence counts only against a member whose offset per row is large enough: if 30% of a class had it, the sum would have the tested noise. In the recorded rounds, that ratio was mostly
+0.2 to 1.2 for large honest members, 1.1 to 3 for a large hostile set, and above 2.4 for a small one. The evidence rises linearly between the ratios 0.5 and 1.25.
+
+These are single runs of the network stage on `card_window-900k`, with the tuning seed 80401. An all-honest job keeps .984 of the weight, and has about .935.
+
+| | Small set, `input_injection@1`: mean honest weight; AUC | Large set, `shared_noise@0.12`: mean hostile weight; AUC | Tests of weak noise that fail |
+|---|---|---|---|
+| Before, with `false_split` added | .757; .9297 | | |
+| Subtract 16 times a member's share from its evidence | .971; .9317 | .33; .9255 | 9 |
+| The ratio, from 0.6 to 1.4 | .981; .9318 | .23; .9248 | 1 |
+| **The ratio, from 0.5 to 1.25** | | | 0 |
+
+The allowance for [large members' required noise](noise-screen-lowers-honest-holders.md) stays, because a new pattern's holder has a large offset per row.
+
+**Failed.** A member whose gradient reduces the discrepancy by four standard errors could be acquitted. But lowered attackers have such z-scores too, because the reference has their honest rows.
+
+**What remains.** An investigation unit has only fraud rows, and so a larger offset per row. With `false_split` added to that attack, one with 12% of the fraud still fell to 1/16 in the network stage.
+
+**The inheritance.** The boosting stage kept every weight that `reference` or `noise` had halved in the network's last version. Honest members have such penalties for a few rounds, so one of five
+all-honest `bank_pilot` jobs boosted with 89% of the weight. Now only a finding, or a reference penalty that leaves an eighth, lasts. A noise penalty becomes an alignment penalty, which still
+covers the counting rounds, and decays without new evidence. That gives an attacker little that it could not get by starting with the boosting stage.
+
+| `card_window-900k`, that job after 90 boosting rounds | AUC; recall | The honest unit's weight |
+|---|---|---|
+| Noise penalties that leave an eighth are inherited | .9405; .364 | 1/16 |
+| **They become alignment penalties** | .9429; .362 | 1 from the fourth round |
+
+Both rows have the [step rows' confirmation](../../decisions/screening-histograms.md#the-step-rows-confirm-an-excess). The higher threshold for inheriting cost rules-40k .0016 under `separate_patterns@0.15`, and .0017 under a large set's
+`shared_noise@0.12`, in one run each.
+
+**Tests.** `test_large_members_are_not_blamed_for_noise_that_they_cannot_cause` and `test_only_a_finding_or_high_penalties_outlast_the_network_stage`.
+
+**Cost.** A hostile member with over 30% of a class, or the largest one of a coalition whose noise is just above the limit, loses weight more slowly.
