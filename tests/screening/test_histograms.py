@@ -11,7 +11,7 @@ from fedauc.screening.histograms import INHERITED_KEY, screen_histograms
 from fedauc.screening.interface import CELLS, SUPPORT, VECTOR_COUNT
 from fedauc.screening.leader import ScreeningState, create_boosting_state
 from fedauc.screening.margin import MARGINS
-from fedauc.screening.messages import UPDATE_DTYPE, Request, StepSummary
+from fedauc.screening.messages import UPDATE_DTYPE, ScreeningRequest, StepSummary
 from fedauc.screening.norm import NormScreen
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.simulation.attacks.coalition import ATTACKS
@@ -152,7 +152,7 @@ def screen_rounds(offsets, names=("gradients", "noise"), row_counts=(), period=1
         products = (
             mean + errors * generator.normal(size=(100, 2, VECTOR_COUNT)) + offsets * direction
         )
-        request = Request(updates.tobytes(), penalties, None, False, is_boosting=True)
+        request = ScreeningRequest(updates.tobytes(), penalties, None, False, is_boosting=True)
         reply = screen_histograms(request, products)
         penalties = reply.penalties
         multipliers.append(list(reply.multipliers))
@@ -213,7 +213,7 @@ def test_lasting_excess_along_the_proposed_values_needs_the_step_rows_confirmati
             step_products = mean + generator.normal(size=(2, VECTOR_COUNT))
             step_products[1, SUPPORT] += confirmed_share * 0.05 * offset
             step = StepSummary(step_products.tolist(), 2**0.5)
-            request = Request(updates.tobytes(), penalties, None, False, True, step)
+            request = ScreeningRequest(updates.tobytes(), penalties, None, False, True, step)
             reply = screen_histograms(request, products)
             penalties = reply.penalties
             yield np.mean(list(reply.multipliers[:5])) / 16

@@ -10,7 +10,7 @@ from fedauc.algorithms.scores import MAX_SCORE_CODE
 from fedauc.masking.summaries import Summaries, subsample_scores
 from fedauc.screening.cohort import Cohort, compute_mass_ratios
 from fedauc.screening.leader import LeaderScreening
-from fedauc.screening.messages import UPDATE_DTYPE, Request
+from fedauc.screening.messages import UPDATE_DTYPE, ScreeningRequest
 from fedauc.training.contract.payload import MAX_BATCH_ROWS
 from fedauc.training.contract.settings import TrainingSettings
 from tests.training.support import Job, create_consortium
@@ -49,7 +49,7 @@ def test_screener_receives_the_coefficients_of_the_sum(members, monkeypatch, see
             row_counts = generator.choice([32, 40, 10**6, 10**6], 2)
             declare_counts(updates[index], row_counts, generator.choice([1, 32, 511, 4096], 2))
         job.apply_updates(updates)
-        request, plan = msgspec.msgpack.decode(requests[-1], type=Request), job.trace.plan
+        request, plan = msgspec.msgpack.decode(requests[-1], type=ScreeningRequest), job.trace.plan
         screened = np.frombuffer(request.updates, UPDATE_DTYPE)["class_weights"]
         summed = plan.base_weights * plan.batch_sizes.clip(max=256)
         assert summed.any()

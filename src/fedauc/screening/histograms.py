@@ -1,7 +1,7 @@
 """The screen of the boosting stage.
 
 Invariant: no member keeps moving the sum much further than a typical one of its weight does, in
-norm or along the proposed leaf values. The centre and the typical distance are medians over the
+norm or along the proposed leaf values. The center and the typical distance are medians over the
 members, so neither drift nor a hostile minority moves them far.
 
 Lowering an honest member biases the rules against its region, which raises its distance. So a brief
@@ -20,7 +20,7 @@ from fedauc.screening.cohort import Vector
 from fedauc.screening.confirmation import compute_confirmed_shares
 from fedauc.screening.findings import EVIDENCE_KEY, record_evidence
 from fedauc.screening.interface import CELLS, LEAVES, MULTIPLIER_DENOMINATOR, SUPPORT
-from fedauc.screening.messages import UPDATE_DTYPE, Reply, Request
+from fedauc.screening.messages import UPDATE_DTYPE, ScreeningReply, ScreeningRequest
 from fedauc.screening.noise import NoiseScreen
 from fedauc.screening.norm import NormScreen
 from fedauc.screening.vectors import TINY
@@ -52,7 +52,7 @@ class Terms(NamedTuple):
     is_grouped: NDArray[np.bool_]
 
 
-def screen_histograms(request: Request, products: Vector) -> Reply:
+def screen_histograms(request: ScreeningRequest, products: Vector) -> ScreeningReply:
     updates, reasons = np.frombuffer(request.updates, UPDATE_DTYPE), {}
     states = {key: np.frombuffer(data, np.uint8).copy() for key, data in request.penalties.items()}
     multipliers = 1 - states[INHERITED_KEY] / MULTIPLIER_DENOMINATOR
@@ -85,7 +85,9 @@ def screen_histograms(request: Request, products: Vector) -> Reply:
         oppositions = terms.supports @ (-1, 1) / (np.hypot(*terms.limits[..., -1].T) + TINY)
         arguments = products[..., CELLS], weights, terms.typical_norms, oppositions
         record_alignments(states[NoiseScreen.name], *arguments, confirmed_shares)
-    return Reply(numerators.tobytes(), {key: row.tobytes() for key, row in states.items()}, reasons)
+    return ScreeningReply(
+        numerators.tobytes(), {key: row.tobytes() for key, row in states.items()}, reasons
+    )
 
 
 def _compute_ratios(terms: Terms, is_counted: NDArray[np.bool_] | bool) -> Vector:
@@ -139,14 +141,14 @@ def _measure_terms(updates: np.ndarray, products: Vector, multipliers: Vector) -
         row_counts = totals[groups.inverse_indices]
         shares = weights[holders] / weights[holders].sum()
         votes = shares * multipliers[holders[0]] + TINY
-        centre = _compute_median(products[holders], votes)
-        residuals = products[holders] - centre
+        center = _compute_median(products[holders], votes)
+        residuals = products[holders] - center
         # A dominant group is mostly the median itself, so its distance is no sample.
         votes = votes / row_counts**0.5 * ((residuals == 0).mean(axis=1) < 1 / 2) + TINY
         typical = _fit_distances(_compute_distances(residuals), row_counts, votes)
         typical_norms[holders] = typical[:, 0]
-        # Each class is relative to its own centre, because the step gives both the same total.
-        scales = shares[:, None] / (_compute_distances(centre)[0] + TINY)
+        # Each class is relative to its own center, because the step gives both the same total.
+        scales = shares[:, None] / (_compute_distances(center)[0] + TINY)
         distances[holders] = scales * _compute_distances(residuals)
         supports[holders] = (scales * residuals[:, SUPPORT])[:, 0]
         limits[holders] = scales * typical * MAX_RATIOS

@@ -19,7 +19,7 @@ from fedauc.screening.cohort import Vector
 HOSTILE_MEMBER_SHARE = 0.05
 MAX_HOSTILE_WEIGHT_SHARE = 0.4  # Of a class: 30% of its rows, declared at 1.5 times their count.
 LIMITED_WEIGHT_SHARE = 0.15
-ITERATION_COUNT = 6  # Each improves the other class's distribution, and the centre.
+ITERATION_COUNT = 6  # Each improves the other class's distribution, and the center.
 MIN_GROUP_COUNT = 5  # Fewer groups do not show how much honest members differ.
 MAX_Z_SCORE = 2.0
 DECAY_EXPONENT = 4  # Of the weight of a group beyond its tolerance.
