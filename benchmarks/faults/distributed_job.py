@@ -8,7 +8,8 @@
 
 Every process runs the `fedauc` that PYTHONPATH selects, so two releases can be compared.
 `distributed_faults.py` injects faults meanwhile, and `distributed_promotions.py` promotes versions.
-`distributed_check.py` and `disk_audit.py` judge the run.
+`distributed_check.py` and `disk_audit.py` judge the run, and `speed/distributed_target.py` scores
+the versions of `job --save-models` on a test table.
 """
 
 import asyncio
@@ -24,14 +25,17 @@ from typing import Annotated
 
 import msgspec
 import numpy as np
+import psutil
 import typer
 
 from benchmarks.target import find_target_index
+from fedauc.client.model_file import save_model
 from fedauc.client.operator.async_cluster import AsyncCluster
 from fedauc.data.partitions.loading import find_holdout, list_member_files
 from fedauc.deployment.config import ReplicaAddress, load_operator_config
 from fedauc.deployment.provisioning import create_deployment
 from fedauc.protocol.job import JobSpec, load_job_spec
+from fedauc.protocol.operator_messages import VersionSummary
 from fedauc.simulation.cluster.job_observer import JobObserver
 from fedauc.simulation.cluster.local_members import enroll_consortium
 from fedauc.simulation.member_host import host_members
@@ -42,6 +46,7 @@ from fedauc.simulation.scenario import assign_behaviors, load_scenario
 REQUEST_TIMEOUT_SECONDS = 120.0
 POLL_SECONDS = 0.5
 SETTLE_SECONDS = 3.0  # For the members' connections to the followers.
+TIMELINE_FILE, MODEL_DIRECTORY = "versions.json", "models"
 
 DataDirectory = Annotated[Path, typer.Option("--data")]
 OutputDirectory = Annotated[Path, typer.Option("--output")]
@@ -106,7 +111,10 @@ def run_members(
 def run_member_processes(
     deployment: Path, machine_index: int, machine_count: int, data_directory: DataDirectory
 ) -> None:
-    """Run this machine's share of the members, each as its own `fedauc member`."""
+    """Run this machine's share of the members, each as its own `fedauc member`.
+
+    On SIGTERM, print each member's CPU time and peak resident memory.
+    """
     files = list_member_files(data_directory)
     batch_rows = estimate_batch_rows(load_operator_config(deployment / "operator").read_roster())
     shares = balance_members({name: batch_rows.get(name, 0) for name in files}, machine_count)
@@ -116,7 +124,15 @@ def run_member_processes(
             arguments = [deployment / "members" / name, "--data", files[name]]
             process = subprocess.Popen([sys.executable, "-m", "fedauc", "member", *arguments])
             stack.callback(process.kill)
+            stack.callback(print_usage, name, psutil.Process(process.pid))
         signal.pause()
+
+
+def print_usage(name: str, process: psutil.Process) -> None:
+    lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+    peak_kib = next((int(line.split()[1]) for line in lines if line.startswith("VmHWM")), 0)
+    usage = {"cpu_seconds": round(sum(process.cpu_times()[:2]), 1), "peak_mib": peak_kib >> 10}
+    print(json.dumps({"member": name, **usage}))
 
 
 async def wait_for_members(client: AsyncCluster, member_count: int) -> None:
@@ -125,12 +141,43 @@ async def wait_for_members(client: AsyncCluster, member_count: int) -> None:
         for status in await client.get_replica_statuses()
     ):
         await asyncio.sleep(POLL_SECONDS)
-    await asyncio.sleep(SETTLE_SECONDS)
 
 
 async def get_term(client: AsyncCluster) -> int:
     statuses = await client.get_replica_statuses()
     return max(status.log.term for status in statuses if not isinstance(status, str))
+
+
+async def save_models(client: AsyncCluster, versions: list[int], directory: Path) -> None:
+    directory.mkdir(exist_ok=True)
+    semaphore = asyncio.Semaphore(4)
+
+    async def save_version(version: int) -> None:
+        async with semaphore:
+            save_model(await client.get_model(version), directory / f"{version}.safetensors")
+
+    await asyncio.gather(*map(save_version, versions))
+
+
+def summarize_stages(versions: list[VersionSummary], seconds: np.ndarray) -> dict[str, object]:
+    """The medians omit the job's first round, which includes the members' start."""
+    stages = {}
+    for stage, group in itertools.groupby(range(1, len(versions)), lambda i: versions[i].stage):
+        indexes = np.array(list(group))
+        rounds, gaps = [versions[i] for i in indexes], seconds[indexes] - seconds[indexes - 1]
+        stages[stage] = {
+            "last_version": rounds[-1].version,
+            "end_seconds": seconds[indexes[-1]].round(2),
+            "commit_gap_first_median_max": np.round(
+                [gaps[0], np.median(gaps), gaps.max()], 3
+            ).tolist(),
+            "median_participant_count": np.median([item.participant_count for item in rounds]),
+            "median_phase_ms": {
+                name: round(1000 * np.median([item.phase_seconds.get(name, 0) for item in rounds]))
+                for name in rounds[-1].phase_seconds
+            },
+        }
+    return stages
 
 
 @app.command("job")
@@ -140,58 +187,81 @@ def run_job(
     output_directory: OutputDirectory,
     job_path: Annotated[Path | None, typer.Option("--job")] = None,
     rounds: int | None = None,
-    target_auc: float = 1.0,
+    seed: int | None = None,
+    target_auc: Annotated[float, typer.Option(help="On the held-out table.")] = 1.0,
     timeout_seconds: Annotated[float, typer.Option(help="Then the job is cancelled.")] = 3600,
     member_count: Annotated[int, typer.Option(help="First wait until so many are connected.")] = 0,
+    settle_seconds: Annotated[float, typer.Option(help="Then wait so long.")] = SETTLE_SECONDS,
+    stage_ahead: Annotated[float | None, typer.Option(help="Stage, and wait so long.")] = None,
+    should_save_models: Annotated[bool, typer.Option("--save-models")] = False,
 ) -> None:
     """Submit a job, follow it, and print its figures."""
     spec = load_job_spec(job_path) if job_path else JobSpec()
-    holdout = str(find_holdout(data_directory))
-    spec = msgspec.structs.replace(spec, holdout=holdout, rounds=rounds or spec.rounds)
+    spec = msgspec.structs.replace(
+        spec,
+        holdout=str(find_holdout(data_directory)),
+        rounds=rounds or spec.rounds,
+        seed=spec.seed if seed is None else seed,
+    )
+    summary: dict[str, object] = {"seed": spec.seed}
 
-    async def follow_job() -> tuple[JobObserver, int]:
+    async def follow_job() -> JobObserver:
         with (
             closing(AsyncCluster(deployment / "operator", REQUEST_TIMEOUT_SECONDS)) as client,
             open_recorder(output_directory / f"operator-{time.time():.0f}.jsonl") as recorder,
         ):
             await wait_for_members(client, member_count)
+            await asyncio.sleep(settle_seconds)
             initial_term = await get_term(client)
             observer = JobObserver(client, recorder)
+            if stage_ahead is not None:
+                start_time = time.monotonic()
+                await client.stage_job(spec)
+                await asyncio.sleep(stage_ahead)
+                summary["staging_seconds"] = round(time.monotonic() - start_time, 2)
+            summary["start_time"] = time.time()
             await observer.submit_job(spec)
+            summary["submission_seconds"] = round(time.monotonic() - observer.start_time, 2)
             with suppress(TimeoutError):
                 await asyncio.wait_for(observer.follow_job(lambda _: None), timeout_seconds)
             await client.cancel_job(observer.status.job.job_id)
             await observer.follow_job(lambda _: None)
-            return observer, await get_term(client) - initial_term
+            summary["election_count"] = await get_term(client) - initial_term
+            if should_save_models:
+                directory = output_directory / MODEL_DIRECTORY
+                await save_models(client, list(observer.version_times), directory)
+            return observer
 
-    observer, election_count = asyncio.run(follow_job())
+    observer = asyncio.run(follow_job())
     versions = observer.versions
     if len(versions) < 2:
-        sys.exit(f"{len(versions)} versions, {election_count} elections: {observer.status.job}")
+        sys.exit(f"{len(versions)} versions, {summary}: {observer.status.job}")
     seconds = np.array(list(observer.version_times.values())) - observer.start_time
     target_index = find_target_index([item.metrics.auc for item in versions], target_auc)
-    summary = {
+    roles = ((item.leader, item.helper, item.screener) for item in versions)
+    summary |= {
         "state": f"{observer.status.job.state} {observer.status.job.reason}".strip(),
         "version_count": len(versions),
-        "election_count": election_count,
-        "first_version_seconds": seconds[0],
-        "target_seconds": None if target_index is None else seconds[target_index],
-        "total_seconds": seconds[-1],
-        "holdout_auc": versions[-1].metrics.auc,
-        "commit_gap_median_p99_max": np.percentile(np.diff(seconds), [50, 99, 100]).tolist(),
-        "median_participant_count": np.median([item.participant_count for item in versions]),
-        "leaders": [leader for leader, _ in itertools.groupby(item.leader for item in versions)],
-        "median_phase_seconds": {
-            name: np.median([item.phase_seconds[name] for item in versions]).round(4)
-            for name in versions[-1].phase_seconds
-        },
+        "first_version_seconds": seconds[0].round(2),
+        "target_seconds": None if target_index is None else seconds[target_index].round(2),
+        "total_seconds": seconds[-1].round(2),
+        "holdout_auc": round(versions[-1].metrics.auc, 5),
+        "excluded_member_count": sum(item.status == "excluded" for item in observer.report.members),
+        "leader_helper_screener": [key for key, _ in itertools.groupby(roles)],
+        "stages": summarize_stages(versions, seconds),
     }
     timeline = [
-        {"seconds": time_, "participant_count": item.participant_count, "auc": item.metrics.auc}
+        {
+            "version": item.version,
+            "stage": item.stage,
+            "seconds": time_,
+            "participant_count": item.participant_count,
+            "auc": item.metrics.auc,
+        }
         | item.phase_seconds
         for time_, item in zip(seconds, versions, strict=True)
     ]
-    (output_directory / "versions.json").write_text(json.dumps(timeline))
+    (output_directory / TIMELINE_FILE).write_text(json.dumps(timeline))
     print(json.dumps(summary))
 
 
