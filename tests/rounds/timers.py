@@ -22,8 +22,14 @@ IS_FIRST = np.arange(MEMBER_COUNT) == 0
 IS_ANY = np.ones(MEMBER_COUNT, bool)
 
 
-def create_timer(ready_indexes=range(MEMBER_COUNT), now=0, is_waiting_round=False, is_slow=False):
-    quorum = Quorum(JobSpec(), [(50, 200)] * MEMBER_COUNT, {}, {})
+def create_timer(
+    ready_indexes=range(MEMBER_COUNT),
+    now=0,
+    is_waiting_round=False,
+    is_slow=False,
+    first_ceilings=(50, 200),
+):
+    quorum = Quorum(JobSpec(), [first_ceilings, *[(50, 200)] * len(OTHERS)], {}, {})
     quorum.set_members(list(range(MEMBER_COUNT)))
     timer = RoundTimer(JobSpec(), quorum, LinkObserver(lambda: is_slow), job_start_time=0, now=now)
     timer.open_round(is_waiting_round, now)

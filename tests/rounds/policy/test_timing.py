@@ -1,5 +1,6 @@
 """Each rule of the round timer, with default timeouts. Member 0 is the one that is awaited."""
 
+import numpy as np
 import pytest
 
 from tests.rounds.timers import IS_ANY, IS_FIRST, OTHERS, create_timer, reach_quorum
@@ -121,3 +122,54 @@ def test_one_members_repeated_answers_do_not_shorten_the_round():
         timer.record_answers([1], 0)
         timer.record_model_requests([1], 0)
     assert reach_quorum(timer, 10) == 20
+
+
+@pytest.mark.parametrize("ceilings", [(125, 200), (50, 500)])
+@pytest.mark.parametrize(("is_connected", "allowance"), [(IS_ANY, 1), (~IS_FIRST, 0)])
+def test_connected_member_gets_its_excess_share_of_the_slow_member_timeout(
+    ceilings, is_connected, allowance
+):
+    """Member 0 has a third of one class, which is a sixth more than an equal share."""
+    timer = create_timer(OTHERS, first_ceilings=ceilings)
+    assert reach_quorum(timer, 0.1, is_connected) == pytest.approx(0.1 + 0.25 + allowance)
+
+
+def run_prompt_rounds(timer, delays):
+    """Return each round's start time, and whether it has the update of member 0.
+
+    That member answers a model of round i after `delays[i]` seconds, and the others after 0.1.
+    """
+    now, answer_time, results = 0.0, None, []
+    for delay in delays:
+        start_time = now
+        if is_current := answer_time is None and not timer.is_deferred[0]:
+            answer_time = now + delay
+        now = max(reach_quorum(timer, now + 0.1), now + 0.1)
+        results.append((start_time, is_current and answer_time <= now))
+        if results[-1][1]:
+            now = max(answer_time, start_time + 0.1)
+        now += 0.2
+        if answer_time is not None and answer_time <= now:
+            timer.record_answers([0], answer_time)
+            answer_time = None
+        open_next_round(timer, now)
+    return np.array(results).T
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_large_member_takes_part_in_every_round_while_its_delay_is_within_its_allowance(seed):
+    delays = np.random.default_rng(seed).uniform(0.1, 1.3, 100)
+    assert run_prompt_rounds(create_timer(first_ceilings=(125, 500)), delays)[1].all()
+
+
+@pytest.mark.parametrize("late_seconds", [0.6, 1, 3])
+def test_member_returns_to_the_prompt_rounds_after_a_transient_delay(late_seconds):
+    start_times, has_update = run_prompt_rounds(create_timer(), [late_seconds] * 20 + [0.1] * 300)
+    assert not has_update[:20].any()
+    assert has_update[start_times > start_times[20] + 17 * late_seconds].all()
+    assert has_update[-1]
+
+
+def test_permanently_slow_member_lengthens_no_round_after_its_first_answers():
+    start_times, _ = run_prompt_rounds(create_timer(), [3] * 500)
+    assert np.diff(start_times[20:]) == pytest.approx(0.3)

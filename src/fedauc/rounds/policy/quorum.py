@@ -101,11 +101,19 @@ class Quorum:
 
     def compute_share(self, is_selected: NDArray[np.bool_]) -> float:
         """Return the largest of the selected members' shares: of the members, and of each class."""
+        class_shares = self._get_shares() @ is_selected
+        return float(max(np.count_nonzero(is_selected) / self.member_count, *class_shares))
+
+    def compute_excess_shares(self) -> NDArray[np.float64]:
+        """Return by how much each member's larger class share exceeds an equal share."""
+        excess_shares = self._get_shares().max(axis=0) - 1 / self.member_count
+        return np.where(excess_shares > ROUNDING_TOLERANCE, excess_shares, 0)
+
+    def _get_shares(self) -> NDArray[np.float64]:
         if self._shares is None:
             weights = self._get_weights()
-            self._shares = np.ascontiguousarray((weights / weights.sum(axis=0)).T)
-        class_shares = self._shares @ is_selected
-        return float(max(np.count_nonzero(is_selected) / self.member_count, *class_shares))
+            self._shares = np.ascontiguousarray((weights / weights.sum(axis=0).clip(1e-30)).T)
+        return self._shares
 
     def _clear_caches(self) -> None:
         self._weights = self._depleted_weights = self._shares = self._known_quorum = None

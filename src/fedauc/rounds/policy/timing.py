@@ -6,6 +6,8 @@ An update counts only in the round of its base version, and the trainer selects 
   long again as the quorum took. So a slow link lengthens the round and wastes no upload. Among
   hundreds of members some packet is lost in every round, so once the missing members are a
   negligible tail, the round lasts only a little longer.
+  A large member computes longer, and its absence biases the sum. So it has an *allowance* beyond
+  that deadline: its share of the rows above an equal share, times `slow_member_timeout_seconds`.
 - A *waiting round* gives each member `slow_member_timeout_seconds` for its model. At the start of a
   job it also waits for members to connect and to read their files. A member has
   `connect_timeout_seconds` to return after its disconnection or an election, but never more
@@ -15,7 +17,8 @@ An update counts only in the round of its base version, and the trainer selects 
 
 A member is *slow* if its last two answers took longer than a prompt round allows, or its only
 answer twice as long. It receives only the models of waiting rounds, so that it is idle when one
-opens, unless a quorum needs it.
+opens, unless a quorum needs it. Its delay may have been transient, so it is measured again after
+`REMEASUREMENT_FACTOR` times that delay.
 
 Arrays are indexed by member index. Times are in seconds on a monotonic clock.
 """
@@ -38,6 +41,7 @@ Seconds = NDArray[np.float64]
 
 TAIL_SHARE = 0.03  # Of the members, and of each class's weight.
 TAIL_TIME_FACTOR = 1.25
+REMEASUREMENT_FACTOR = 16
 
 
 @dataclass(frozen=True)
@@ -160,12 +164,14 @@ def compute_round_deadline(
     is_awaited: Mask,
     is_straggler: Mask,
     is_connected: Mask,
+    allowances: Seconds,
 ) -> float:
     """Return when a round that has its quorum stops waiting for the members in `is_awaited`."""
     deadline = progress.open_time
     if is_straggler.any():
         tail_deadline = progress.open_time + TAIL_TIME_FACTOR * progress.tail_seconds
-        deadline = min(compute_straggler_deadline(timeouts, progress), tail_deadline)
+        allowance = float(allowances[is_straggler & is_connected].max(initial=0))
+        deadline = min(compute_straggler_deadline(timeouts, progress) + allowance, tail_deadline)
         if not (is_straggler & is_connected).any():  # No upload is in progress.
             last_time = max(progress.answer_time, progress.open_time + progress.quorum_seconds)
             deadline = min(deadline, last_time + timeouts.slow_member_seconds)
@@ -214,7 +220,9 @@ class RoundTimer:
             self._prompt_seconds = deadline - progress.open_time
         delays, is_computing = times.usual_delays.copy(), times.states == MemberState.COMPUTING
         delays[is_computing] = times.predict_usual_delays(is_computing, now)
-        self.is_deferred = (delays > self._prompt_seconds) & is_connected & (not is_waiting_round)
+        is_slow = delays > self._prompt_seconds + self._compute_allowances()
+        is_outdated = ~is_computing & (now > times.model_times + REMEASUREMENT_FACTOR * delays)
+        self.is_deferred = is_slow & ~is_outdated & is_connected & (not is_waiting_round)
 
     def open_round(self, is_waiting_round: bool, now: float) -> None:
         self._progress, self._delays = RoundProgress(now, is_waiting_round), []
@@ -277,7 +285,8 @@ class RoundTimer:
         # A member that has never connected may still be moving to a new leader.
         is_straggler = is_awaited & (is_connected | ~self._has_connected)
         is_straggler &= times.model_times >= progress.open_time
-        is_straggler &= times.usual_delays <= self._prompt_seconds
+        allowances = self._compute_allowances()
+        is_straggler &= times.usual_delays <= self._prompt_seconds + allowances
         if (
             not progress.is_waiting_round
             and progress.tail_seconds == math.inf
@@ -285,8 +294,11 @@ class RoundTimer:
         ):
             progress.tail_seconds = now - progress.open_time
         return compute_round_deadline(
-            self._timeouts, progress, times, is_awaited, is_straggler, is_connected
+            self._timeouts, progress, times, is_awaited, is_straggler, is_connected, allowances
         )
+
+    def _compute_allowances(self) -> Seconds:
+        return self._timeouts.slow_member_seconds * self._quorum.compute_excess_shares()
 
     def _record_quorum(self, now: float) -> None:
         self._progress.quorum_seconds = now - self._progress.open_time
