@@ -10,6 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
+import pyarrow as pa
 from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
@@ -283,6 +284,8 @@ class DataLoader:
                 sample = select_sample(result.partitions, row_limits)
                 cache.extend_samples(sample, row_limits)
                 if not sample.short_partitions:
+                    # NumPy cannot reuse the pages that Arrow keeps after reading the files.
+                    pa.default_memory_pool().release_unused()
                     return encode_sample(sample, spec, seed), sample.row_counts, result
             except DataError as error:
                 if error.path is None or error.path not in names:
