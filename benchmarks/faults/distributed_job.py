@@ -257,6 +257,7 @@ def run_job(
             "seconds": time_,
             "participant_count": item.participant_count,
             "auc": item.metrics.auc,
+            "screened_members": [finding.member for finding in item.findings],
         }
         | item.phase_seconds
         for time_, item in zip(seconds, versions, strict=True)
