@@ -50,11 +50,17 @@ def test_seed_reproduces_the_schedule(workload_name):
 
 @pytest.mark.parametrize("first_seed", range(0, 16, 4))
 def test_boosting_stages_survive_faults(first_seed, monkeypatch):
-    """The limits are lowered so that these small models, too, are evaluated in several steps."""
+    """The limits are lowered so that these small models, too, are evaluated in several steps.
+
+    Any change of the round timer moves the faults, so further seeds run until one hits the stage.
+    """
     monkeypatch.setattr("fedauc.rounds.leader.training_driver.MAX_STEP_INCREMENT_BYTES", 500)
     monkeypatch.setattr("fedauc.training.contract.incremental_scores.PART_RULE_COUNT", 3)
     seeds = range(first_seed, first_seed + 4)
     counts = sum((run_schedule(seed, "boosting").counts for seed in seeds), Counter())
+    for seed in range(first_seed + 16, first_seed + 32):
+        if not counts["boosting round of a new leader or helper"]:
+            counts.update(run_schedule(seed, "boosting").counts)
     assert counts["version with rules"] and counts["boosting round of a new leader or helper"]
 
 
