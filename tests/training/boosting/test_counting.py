@@ -2,46 +2,24 @@
 
 from itertools import islice, pairwise
 
-import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
-from fedauc.client.jobs import counted_values
 from fedauc.training.contract.boosting_broadcast import decode_boosting_broadcast
 from fedauc.trees.columns import FOLD_COUNT
 from fedauc.trees.request import decode_request
 from testing.boosted_jobs import create_settings
-from testing.in_process import load_consortium, run_rounds
-
-MEMBER_COUNT, NETWORK_ROUND_COUNT = 3, 3
-SETTINGS = create_settings(rounds=NETWORK_ROUND_COUNT + 30, boosting_rounds=30)
-
-
-def create_table(seed, region, class_row_count):
-    """Each region has its own 6,000 merchants, and all of its fraud rows are at 1,500 of them."""
-    generator, labels = np.random.default_rng([seed, region]), np.arange(2 * class_row_count) % 2
-    merchants = generator.integers(6000, size=len(labels))
-    merchants[1::2] %= 1500
-    names = np.char.add(f"shop {region} ", merchants.astype(str))
-    amounts = generator.normal(size=len(labels))
-    return pa.table({"amount": amounts, "merchant": names, "label": labels})
+from testing.in_process import run_rounds
+from tests.training.regional_merchants import (
+    MEMBER_COUNT,
+    NETWORK_ROUND_COUNT,
+    SETTINGS,
+    create_counting_consortium,
+)
 
 
 @pytest.fixture(scope="module")
 def consortium(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("regions")
-    tables = [create_table(0, region, 1000) for region in range(MEMBER_COUNT)]
-    pq.write_table(pa.concat_tables(tables), directory / "holdout.parquet")
-    (directory / "members").mkdir()
-    for region in range(MEMBER_COUNT):
-        path = directory / "members" / f"member_{region:04d}.parquet"
-        pq.write_table(create_table(1, region, 12_000), path)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(counted_values, "MIN_FRAUD_CEILING", 0)
-        consortium = load_consortium(directory, SETTINGS)
-    assert not consortium.lookup_inputs
-    return consortium
+    return create_counting_consortium(tmp_path_factory.mktemp("regions"))
 
 
 def list_counting_rounds(results):
