@@ -17,6 +17,7 @@ from fedauc.trees import splitting
 from fedauc.trees.binning import create_columns, has_missing_bin
 from fedauc.trees.columns import FOLD_COUNT, NO_INPUT, CategoryColumn, Column, FeatureInputs
 from fedauc.trees.ensemble import Ensemble
+from fedauc.trees.growth_rates import compute_growth_rates
 from fedauc.trees.leaf_values import compute_leaf_values
 from fedauc.trees.missing_rows import record_biased_columns, remove_biased_residuals
 from fedauc.trees.planning import create_request
@@ -125,8 +126,8 @@ def apply_sums(
     else:
         record_biased_columns(grower, request, sums, step_rows, step_means)
         remove_biased_residuals(grower, request, sums)
-    generator = grower.create_generator(1)
-    values = compute_leaf_values(request, sums, step_rows, generator)
+    generator, rates = grower.create_generator(1), compute_growth_rates(row_counts[0])
+    values = compute_leaf_values(request, sums, step_rows, rates, generator)
     is_kept = values != 0
     nodes = request.leaves.select_nodes(is_kept)
     is_decaying = not grower.counts and 0 < len(grower.gains) <= DECAY_ROUND_COUNT
@@ -134,7 +135,8 @@ def apply_sums(
     grower.gains.append(_compute_gain(request, sums))
     increment = Ensemble(weight_change, nodes=nodes, values=values[is_kept].astype(np.float32))
 
-    measured_leaves, grower.leaves = grower.leaves, splitting.split_probes(grower, request, sums)
+    measured_leaves = grower.leaves
+    grower.leaves = splitting.split_probes(grower, request, sums, round(rates.probe_split_count))
     children = splitting.prioritize_children(measured_leaves, grower.leaves, sums)
     grower.queue.priorities[:] *= PRIORITY_DECAY
     queue = join_candidates(

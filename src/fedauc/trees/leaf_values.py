@@ -14,13 +14,12 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.sampling import compute_inclusion_probabilities, draw_systematic_sample
 from fedauc.algorithms.scores import interpolate_table
+from fedauc.trees.growth_rates import GrowthRates
 from fedauc.trees.nodes import Nodes
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.splitting import OpenedSums
 
-# The shares of the Newton step that many equal leaves take together, and that a lone one takes.
-JOINT_RATE, LEARNING_RATE = 0.7, 0.25
 MAX_NEWTON_STEP = 2.0
 LEAF_THRESHOLD = 1.0  # In standard deviations. A leaf with a smaller residual becomes no rule.
 MASS_THRESHOLD = 2.0  # In standard deviations of a residual's noise.
@@ -31,6 +30,7 @@ def compute_leaf_values(
     request: RoundRequest,
     sums: OpenedSums,
     step_rows: Sequence[ScoredRows],
+    rates: GrowthRates,
     generator: np.random.Generator,
 ) -> NDArray[np.float64]:
     """A leaf that should become no rule gets 0."""
@@ -49,9 +49,9 @@ def compute_leaf_values(
     matrix = _estimate_correlations(
         request, request.leaves.select_nodes(kept), step_rows, generator
     )
-    np.fill_diagonal(matrix, JOINT_RATE / LEARNING_RATE)
+    np.fill_diagonal(matrix, rates.joint_rate / rates.learning_rate)
     values, roots = np.zeros(len(masses)), np.sqrt(curvatures)
-    values[kept] = JOINT_RATE * np.linalg.solve(matrix, roots * steps) / roots
+    values[kept] = rates.joint_rate * np.linalg.solve(matrix, roots * steps) / roots
     return values.clip(-MAX_NEWTON_STEP, MAX_NEWTON_STEP)
 
 

@@ -8,12 +8,12 @@ from numpy.typing import NDArray
 
 from fedauc.trees.coefficients import compute_round_coefficients
 from fedauc.trees.columns import MISSING_BIN
+from fedauc.trees.growth_rates import compute_growth_rates
 from fedauc.trees.nodes import NO_COLUMN, unpack_masks
 from fedauc.trees.request import RoundRequest, Segments
 from fedauc.trees.state import Candidates, GrowerState
 
 MAX_LENGTH = 16_000
-MAX_ROOT_LENGTH = 4000
 NOMINAL_FRAUD_ROWS = 40_000
 NOMINAL_PROBE_COUNT = 100  # The limit at `NOMINAL_FRAUD_ROWS`.
 MIN_PROBE_COUNT = 40
@@ -44,7 +44,7 @@ def create_request(
     order = usable[draw_order(weights[:, usable], generator)]
     ends = np.take_along_axis(sizes, order, axis=1).cumsum(axis=1)
     segment_counts = np.full(len(probes), min(PROBE_COLUMN_COUNT, order.shape[1]))
-    segment_counts[0] = (ends[0] <= MAX_ROOT_LENGTH).sum()
+    segment_counts[0] = (ends[0] <= compute_growth_rates(row_counts[0]).root_length).sum()
     lengths = 2 * len(leaves) + ends[np.arange(len(probes)), segment_counts - 1].cumsum()
     probe_count = max(int((lengths <= MAX_LENGTH).sum()), 1)
     probes, segment_counts = (

@@ -17,7 +17,6 @@ from fedauc.trees.request import RoundRequest
 from fedauc.trees.state import Candidates, GrowerState, join_candidates
 
 ROOT_SPLIT_COUNT = 24  # This many trees start in each round.
-PROBE_SPLIT_COUNT = 2
 # A split needs this gain, in squared standard deviations after the search penalties, unless it is
 # among the round's best `MIN_SPLIT_COUNT`. The most children fill one block of a `CompactTable`.
 MIN_SPLIT_GAIN, MIN_SPLIT_COUNT, MAX_SPLIT_COUNT = 4.0, 40, 256
@@ -43,7 +42,9 @@ class OpenedSums(NamedTuple):
     ridge: float  # Is added to a node's mass.
 
 
-def split_probes(state: GrowerState, request: RoundRequest, sums: OpenedSums) -> Candidates:
+def split_probes(
+    state: GrowerState, request: RoundRequest, sums: OpenedSums, probe_split_count: int
+) -> Candidates:
     """Return both children of each probe's best splits, and record their gains in `state`."""
     probes, columns = state.list_probes(request.queue_indexes), request.segments.columns
     probe_indexes = np.arange(len(probes)).repeat(request.segment_counts)
@@ -51,7 +52,9 @@ def split_probes(state: GrowerState, request: RoundRequest, sums: OpenedSums) ->
     probes.column_gains[probe_indexes, columns] = gains.clip(max=MAX_STORED_GAIN)
     min_count = min(MIN_SPLIT_COUNT, round(sums.total_mass / MASS_PER_WEAK_SPLIT))
     min_count *= max(state.gains[-2:]) > MIN_WEAK_SPLIT_GAIN
-    segments, priorities = _select_segments(request, gains, len(state.last_bins), min_count)
+    segments, priorities = _select_segments(
+        request, gains, len(state.last_bins), min_count, probe_split_count
+    )
     node_masses = np.add.reduceat(sums.masses, request.cell_starts[request.segment_starts[:-1]])
     measured_shares = node_masses / request.segment_counts / sums.total_mass
     state.queue.shares[request.queue_indexes] = measured_shares[1:]
@@ -161,7 +164,11 @@ def _find_splits(
 
 
 def _select_segments(
-    request: RoundRequest, gains: NDArray[np.float64], column_count: int, min_count: int
+    request: RoundRequest,
+    gains: NDArray[np.float64],
+    column_count: int,
+    min_count: int,
+    probe_split_count: int,
 ) -> tuple[NDArray[np.intp], NDArray[np.float64]]:
     """Return the segments to split, and their gains after a discount for repeated columns.
 
@@ -172,7 +179,7 @@ def _select_segments(
     for start, end in pairwise(starts):
         discounted = gains[start:end] / divisors[columns[start:end]]
         for index in np.argsort(-discounted, kind="stable")[
-            : PROBE_SPLIT_COUNT if start else ROOT_SPLIT_COUNT
+            : probe_split_count if start else ROOT_SPLIT_COUNT
         ]:
             if discounted[index] > 0:
                 divisors[columns[start + index]] += 1

@@ -1,0 +1,29 @@
+"""How much one round adds to the trees.
+
+Invariant: every rate is monotonic in the fraud row count.
+
+A round's time is mostly network latency, so a job should take the largest steps that its sums
+support. With few rows, large steps fit sampling error. See journal/decisions/growth-rates.md.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+
+class GrowthRates(NamedTuple):
+    # The shares of the Newton step that many equal leaves take together, and that a lone one takes.
+    joint_rate: float
+    learning_rate: float
+    probe_split_count: float  # The most splits of a probe other than the root.
+    root_length: float  # The root's most coordinates. Other probes get the rest of a request.
+
+
+FRAUD_ROW_COUNTS = 40_000, 640_000
+RATES = GrowthRates(0.7, 0.25, 2, 4000), GrowthRates(0.9, 0.4, 4, 1500)
+
+
+def compute_growth_rates(fraud_row_count: float) -> GrowthRates:
+    """Interpolate `RATES` between `FRAUD_ROW_COUNTS`, on a logarithmic scale."""
+    size, sizes = np.log1p(fraud_row_count), np.log1p(FRAUD_ROW_COUNTS)
+    return GrowthRates(*(float(np.interp(size, sizes, ends)) for ends in zip(*RATES, strict=True)))
