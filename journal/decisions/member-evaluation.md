@@ -21,7 +21,7 @@ Options without numbers were rejected without a run.
 
 ## Measurements
 
-[The docs](../../docs/operators/evaluation.md#error-and-hostile-members) have the hostile members' effect. Its worst case is an AUC change of .89, for one day under ceilings of 45 days.
+[The docs](../../docs/operators/evaluation.md#error-and-hostile-members) have the hostile members' effect. Its worst case is an AUC change of .91, for one day under ceilings of 45 days.
 Forty seeds of the deterministic simulator had 65 evaluations and 185 elections, and no violation.
 
 An independent model tester found errors of at most 6e-5 under failover, overlapping exports, CSV, Delta and absent members. It found two misses of the goal of 2e-4, both from ties
@@ -50,6 +50,19 @@ The scores below are those of `tests/evaluation/test_refinement.py`: 1 to 3,000 
 | 2,006; 32 | 1000 to 1299 | 233 of 300 | 21 | 2.7e-3 |
 
 Every segment has the same bins, and an update is limited to 4 MiB. So the last row misses, and `max_auc_error` says so.
+
+## A limit for one day
+
+A member could be limited to five times the median share of its ceilings, which is the warning's limit. With a `card_window` network of 12 rounds, seeds 2101 to 2105:
+
+| Hostile members of one day declare | AUC change: median (worst) |
+|---|---|
+| Their ceilings | .83 (.91) |
+| Just under that limit | .34 (.69) |
+| Their true row counts, which no limit can lower | .089 (.28) |
+
+The limit is not enforced. A change of .34 makes a result as useless as one of .83. And the limit would cut an honest bank that delivers a week at once, or that is under a fraud attack,
+so the AUC would no longer be that of the pooled rows.
 
 ## Limits
 
