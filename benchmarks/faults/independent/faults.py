@@ -13,6 +13,7 @@ from functools import partial
 from benchmarks.faults.independent.deployment import Deployment
 
 MAX_RECONFIGURATION_ATTEMPTS = 6
+LASTING_TRIGGERS = ["counting", "repetition"]  # A counting round, and an evaluation's finer bins.
 
 
 class FaultInjector:
@@ -35,6 +36,7 @@ class FaultInjector:
             "wipe": self._wipe_log,
             "rollback": self._roll_back_directory,
             "replace": lambda: self._replace_replicas(self._select_any_replica()),
+            "remove-and-add": self._remove_and_add_replica,
             "archive": self._restore_from_archive,
         }
         if deployment.small_disk:
@@ -45,13 +47,13 @@ class FaultInjector:
         while True:
             for name in self._random.sample(names, len(names)):
                 if "kill-on-proposal" in names:
-                    self._arm_trigger("counting", signal.SIGKILL)
+                    self._arm_trigger(self._random.choice(LASTING_TRIGGERS), signal.SIGKILL)
                 deadline = time.monotonic() + self._random.expovariate(1 / gap_seconds)
                 while time.monotonic() < min(deadline, end_time):
                     self._deployment.start_exited_processes()
                     time.sleep(0.2)
                 if time.monotonic() > end_time:
-                    (self._directory / "trigger-counting").unlink(missing_ok=True)
+                    self._disarm_triggers()
                     return
                 self._deployment.writer.write_event("fault", name=name)
                 self.faults[name]()
@@ -104,6 +106,10 @@ class FaultInjector:
         (self._directory / "trigger.tmp").write_text(str(int(signal_number)))
         (self._directory / "trigger.tmp").replace(self._directory / f"trigger-{name}")
 
+    def _disarm_triggers(self) -> None:
+        for name in LASTING_TRIGGERS:
+            (self._directory / f"trigger-{name}").unlink(missing_ok=True)
+
     def _interrupt_proposal(self, signal_number: int) -> None:
         self._arm_trigger("proposal", signal_number)
         path, deadline = self._directory / "trigger-proposal", time.monotonic() + 20
@@ -155,14 +161,29 @@ class FaultInjector:
             subprocess.run(["cp", "-aT", source, backup], capture_output=True, check=False)
 
     def _replace_replicas(self, replica_ids: list[int], *options: str) -> None:
-        deployment, output = self._deployment, self._directory / "replacement"
         with self._lose_disks(replica_ids):
-            for replica_id in replica_ids:
-                consortium = deployment.settings.consortium_directory
-                arguments = consortium, replica_id, "--role=replica", "--output", output
-                deployment.require_command("enroll", *arguments)
-                deployment.install_replica(replica_id, output)
-            self._change_generation(*options)
+            self._enroll_replicas(replica_ids, *options)
+
+    def _enroll_replicas(self, replica_ids: list[int], *options: str) -> None:
+        deployment, output = self._deployment, self._directory / "replacement"
+        for replica_id in replica_ids:
+            arguments = deployment.settings.consortium_directory, replica_id, "--role=replica"
+            deployment.require_command("enroll", *arguments, "--output", output)
+            deployment.install_replica(replica_id, output)
+        self._change_generation(*options)
+
+    def _remove_and_add_replica(self) -> None:
+        """The removed replica keeps running until its successor is installed."""
+        deployment = self._deployment
+        self._disarm_triggers()
+        deployment.wait_until_recovered()
+        ids, consortium = self._select_any_replica(), deployment.settings.consortium_directory
+        deployment.require_command("revoke", consortium, ids[0], "--role=replica")
+        deployment.writer.write_event("generation", is_forced=False)
+        self._wait_for_duration()
+        deployment.kill_replicas(ids)
+        self._enroll_replicas(ids)
+        deployment.wait_until_recovered()
 
     def _restore_from_archive(self) -> None:
         """Set up the archive. If it exists, lose every disk, and restore the cluster from it."""
@@ -176,7 +197,7 @@ class FaultInjector:
 
     def _change_generation(self, *options: str) -> None:
         deployment, self._backup_ids = self._deployment, set()
-        (self._directory / "trigger-counting").unlink(missing_ok=True)
+        self._disarm_triggers()
         for _ in range(MAX_RECONFIGURATION_ATTEMPTS):
             deployment.start_exited_processes()
             consortium = deployment.settings.consortium_directory

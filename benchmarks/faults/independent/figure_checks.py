@@ -91,8 +91,7 @@ def _check_evaluation(history: History, data: ModelData, day: int, result: dict)
         error = abs(roc_auc_score(part_labels, part_scores) - figures["auc"])
         counts = figures["legitimate_row_count"], figures["fraud_row_count"]
         is_true = counts == tuple(np.bincount(part_labels))
-        is_true &= error <= min(MAX_EVALUATION_ERROR * 5, figures["max_auc_error"] + 1e-9)
-        is_true &= figures is not result or error <= MAX_EVALUATION_ERROR
+        is_true &= error <= min(MAX_EVALUATION_ERROR, figures["max_auc_error"] + 1e-9)
         for alerts in figures["thresholds"]:
             alert_count = np.count_nonzero(part_scores[part_labels == 1] > alerts["score"])
             is_true &= abs(alert_count - alerts["recall"] * counts[1]) < 1.5

@@ -117,7 +117,12 @@ class RecordedMember(Member):
 
     def handle_message(self, replica_id: int, message: messages.ReplicaMessage) -> None:
         if isinstance(message, messages.Proposal):
-            self._trigger_fault(replica_id, message.iterate)
+            self._trigger_fault(replica_id, "proposal")
+            iterate = message.iterate
+            if 1 <= iterate.increment_count <= COUNTING_ROUND_COUNT and iterate.job_id % 2:
+                self._trigger_fault(replica_id, "counting")
+        elif isinstance(message, messages.HelperKey) and message.repeated_model:
+            self._trigger_fault(replica_id, "repetition")
         if isinstance(message, messages.Reply):
             if receipt := message.receipt:
                 names = "job_id", "base_version", "status", "digest", "detail"
@@ -133,16 +138,14 @@ class RecordedMember(Member):
             self._adopted_model = model
             self.write_event("adopted", **describe_model(model))
 
-    def _trigger_fault(self, replica_id: int, iterate: messages.RoundModel) -> None:
-        """Signal the leader while its proposal is uncommitted, if the campaign has requested it."""
-        is_counting = 1 <= iterate.increment_count <= COUNTING_ROUND_COUNT
-        for name in ["proposal"] + ["counting"] * (is_counting and iterate.job_id % 2):
-            path = self.settings.directory / f"trigger-{name}"
-            with suppress(FileNotFoundError, ProcessLookupError):
-                claimed_path = path.rename(path.with_suffix(".claimed"))
-                pids = json.loads(path.with_name("replica-pids.json").read_text())
-                os.killpg(pids[replica_id], int(claimed_path.read_text()))
-                self.write_event("trigger", name=name, replica_id=replica_id)
+    def _trigger_fault(self, replica_id: int, name: str) -> None:
+        """Signal the leader at this moment of the protocol, if the campaign has requested it."""
+        path = self.settings.directory / f"trigger-{name}"
+        with suppress(FileNotFoundError, ProcessLookupError):
+            claimed_path = path.rename(path.with_suffix(".claimed"))
+            pids = json.loads(path.with_name("replica-pids.json").read_text())
+            os.killpg(pids[replica_id], int(claimed_path.read_text()))
+            self.write_event("trigger", name=name, replica_id=replica_id)
 
 
 async def serve_members(settings: Settings, names: list[str]) -> None:

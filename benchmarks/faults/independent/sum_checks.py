@@ -44,17 +44,24 @@ def check_versions(history: History) -> None:
             if record["version"] == version.job["plan"]["start_version"] + 1:
                 pool = []
             pool = _check_pool(history, version, updates, pool, label)
-    _count_abandoned_proposals(history, sent)
+    _count_uncommitted_bases(history, sent)
 
 
-def _count_abandoned_proposals(history: History, sent: dict) -> None:
+def _count_uncommitted_bases(history: History, sent: dict) -> None:
     abandoned = [
         (job_id, base_version, update["base"]["content"])
         for (_, job_id, base_version, _), update in sent.items()
         if job_id in history.jobs
+        and not history.jobs[job_id]["evaluation"]
         and update["base"]["content"]
         not in history.models[history.jobs[job_id]["model"]].contents[job_id, base_version]
     ]
+    layouts = {
+        (job_id, update["base"]["content"])
+        for (_, job_id, _, _), update in sent.items()
+        if job_id in history.evaluations
+    }
+    history.counts["refined layouts of evaluations"] = len(layouts) - len(history.evaluations)
     history.counts["abandoned proposals"] = len(set(abandoned))
     history.counts["updates on abandoned proposals"] = len(abandoned)
 

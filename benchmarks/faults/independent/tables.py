@@ -19,6 +19,9 @@ class ModelData:
     seed: int
     member_count: int
     row_counts: tuple[int, int]  # The fraud and the legitimate rows of day 0, over all members.
+    has_constant_days: bool = (
+        False  # Their scores are so close that an evaluation refines its bins.
+    )
 
     def list_members(self) -> list[str]:
         return [f"member_{index:04d}" for index in range(self.member_count)]
@@ -46,11 +49,14 @@ class ModelData:
         values[4] += 0.7 * labels * np.sign(values[5])
         merchants = (MERCHANT_COUNT * generator.random(len(labels)) ** 2).astype(int)
         merchants -= merchants % 5 * labels * (generator.random(len(labels)) < 0.4)
+        amounts = generator.lognormal(3 + 0.3 * labels).round(2)
+        if self.has_constant_days and day % 2 and source < HOLDOUT_SOURCE:
+            values, merchants, amounts = 1 + values / 5000, merchants % 2, amounts * 0 + 20
         columns = {f"x{index}": row.astype(np.float32) for index, row in enumerate(values)}
         return pa.table(
             columns
             | {
-                "amount": generator.lognormal(3 + 0.3 * labels).round(2),
+                "amount": amounts,
                 "channel": generator.choice(["online", "store", "phone"], len(labels)),
                 "merchant": np.char.add("shop ", merchants.astype(str)),
                 "transaction_id": (source * 10**4 + day) * 10**7 + np.arange(len(labels)),
@@ -75,5 +81,5 @@ def list_models(seed: int, member_count: int) -> list[ModelData]:
     """The first model's ceilings select counting rounds. The second's sums need noise."""
     return [
         ModelData("default", 2 * seed, member_count, (100_000, 200_000)),
-        ModelData("mule", 2 * seed + 1, min(member_count // 2, 40), (5000, 40_000)),
+        ModelData("mule", 2 * seed + 1, min(member_count // 2, 40), (5000, 40_000), True),
     ]
