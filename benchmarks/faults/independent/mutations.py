@@ -135,7 +135,7 @@ MUTATIONS = {
         "levels = self._spread_levels(self._compute_screened_levels(multipliers), min_sum_rows)",
         "levels = self._compute_screened_levels(np.ones_like(multipliers))\n"
         "        levels = self._spread_levels(levels, min_sum_rows)",
-        "--faults kill-follower --gap-seconds 100 --seconds 90 --attacks --members 60",
+        "--faults kill-follower --gap-seconds 100 --seconds 90 --attacks",
     ),
 }
 

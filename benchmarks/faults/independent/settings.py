@@ -1,17 +1,17 @@
 """A campaign's parameters, which its processes and its checker read from its directory."""
 
-import random
+from itertools import cycle
 from pathlib import Path
 
 import msgspec
 
 from benchmarks.faults.independent.tables import ModelData, list_models
 
-HOSTILE_SHARE = 0.05
+HOSTILE_INTERVAL = 20
 ATTACK_LISTS = [
+    ["sign_flip@30", "score_extreme"],
     ["ipm", "score_shift"],
     ["label_flip", "count_inflation"],
-    ["sign_flip", "score_extreme"],
     ["malformed"],
     ["alie", "score_flood"],
     ["false_merchant", "leaf_reversal"],
@@ -49,12 +49,9 @@ class Settings(msgspec.Struct, frozen=True):
         return max(128, 2**14 // self.member_count)
 
     def assign_attacks(self) -> dict[str, list[str]]:
-        """Only members outside the second model are hostile, so they are 5% of the first one."""
-        first, second = self.list_models()
-        generator = random.Random(self.seed)
-        count = int(HOSTILE_SHARE * self.member_count) * self.has_attacks
-        names = generator.sample(first.list_members()[second.member_count :], count)
-        return {name: generator.choice(ATTACK_LISTS) for name in names}
+        """Every 20th member by size is hostile, in the first model's jobs of odd days."""
+        members = self.list_models()[0].list_members()[3::HOSTILE_INTERVAL] * self.has_attacks
+        return dict(zip(members, cycle(ATTACK_LISTS)))
 
     def save(self) -> None:
         (self.directory / "settings.json").write_bytes(msgspec.json.encode(self))
