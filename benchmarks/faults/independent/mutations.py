@@ -79,8 +79,11 @@ MUTATIONS = {
     ),
     "no-member-quorum": Mutation(
         "member-quorum",
-        "if self._known_quorum is not None and (has_reported >= self._known_quorum).all():",
-        "if has_reported.sum() > 3:",
+        "self.required_count = max(1, math.ceil(fraction * self.member_count))",
+        "self.required_count = 4\n"
+        "        self._spec = __import__('msgspec').structs.replace(\n"
+        "            self._spec, quorum_weight_fraction=0\n"
+        "        )",
         "--faults pause-members --member-processes 2 --seconds 60",
     ),
     "false-receipt": Mutation(
