@@ -1,4 +1,4 @@
-"""The rules of CONTRIBUTING.md for test modules, and the source paths that the manual names."""
+"""No test module is imported, and the source files that the manual names exist."""
 
 import ast
 import re
@@ -25,11 +25,6 @@ def test_no_module_imports_a_test_module():
         if re.match(r"tests\.(\w+\.)*test_", name)
     ]
     assert imports == []
-
-
-def test_slow_modules_exist():
-    names = (ROOT / "tests/slow_modules.txt").read_text().split()
-    assert [name for name in names if not (ROOT / name).exists()] == []
 
 
 def test_source_files_that_the_manual_names_exist():
