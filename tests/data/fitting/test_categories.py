@@ -11,12 +11,12 @@ from fedauc.client.model_file import save_model
 from fedauc.client.onnx.export import export_onnx
 from fedauc.client.prediction import predict_table
 from fedauc.data.errors import DataError
+from fedauc.data.features.inheritance import list_source_inputs
 from fedauc.data.features.spec import (
     MAX_BUCKET_COUNT,
     CategoricalFeature,
     FeatureSettings,
     FeatureSpec,
-    list_source_inputs,
 )
 from fedauc.data.fitting import categories
 from fedauc.data.holdout.reading import read_holdout

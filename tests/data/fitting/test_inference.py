@@ -7,13 +7,8 @@ import pytest
 from fedauc.client.onnx.export import export_onnx
 from fedauc.client.prediction import predict_table
 from fedauc.data.errors import DataError
-from fedauc.data.features.spec import (
-    MAX_INPUT_WIDTH,
-    FeatureSettings,
-    NumericFeature,
-    list_source_inputs,
-    list_source_lookups,
-)
+from fedauc.data.features.inheritance import list_source_inputs, list_source_lookups
+from fedauc.data.features.spec import MAX_INPUT_WIDTH, FeatureSettings, NumericFeature
 from fedauc.data.holdout.reading import read_holdout
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import fit_holdout, get_feature, write_parquet

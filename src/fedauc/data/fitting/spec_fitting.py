@@ -23,6 +23,7 @@ from numpy.typing import NDArray
 
 from fedauc.data.batches.batch import Batch
 from fedauc.data.errors import DataError
+from fedauc.data.features.inheritance import inherit_basis_counts
 from fedauc.data.features.spec import (
     MAX_INPUT_WIDTH,
     MAX_MAGNITUDE,
@@ -32,7 +33,6 @@ from fedauc.data.features.spec import (
     FeatureSettings,
     FeatureSpec,
     NumericFeature,
-    inherit_basis_counts,
     normalize_column_name,
 )
 from fedauc.data.fitting.categories import (

@@ -15,11 +15,11 @@ from fedauc.data.encoding.days import is_named_as_time
 from fedauc.data.encoding.labels import LabelReader
 from fedauc.data.encoding.ranges import waive_changed_units
 from fedauc.data.errors import DataError
+from fedauc.data.features.inheritance import find_conflict, inherit_basis_counts
 from fedauc.data.features.spec import (
     FeatureSettings,
     FeatureSpec,
     LabelValues,
-    inherit_basis_counts,
     normalize_column_name,
 )
 from fedauc.data.features.split import resolve_reference_fraction
@@ -76,7 +76,7 @@ def read_holdout(
     if id_column:
         feature_settings = _ignore_id_column(feature_settings, id_column, label)
     if (inherited := spec or parent_spec) and (
-        key := feature_settings.find_conflict(inherited, not spec)
+        key := find_conflict(feature_settings, inherited, not spec)
     ):
         raise DataError(f"a warm start keeps the model's features, which contradict {key}")
     settings = SplitSettings(
