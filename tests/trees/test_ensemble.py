@@ -1,5 +1,6 @@
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import msgspec
@@ -103,3 +104,13 @@ def test_rules_without_their_columns_are_refused(ensemble):
 def test_importing_the_package_does_not_import_numba():
     code = "import sys, fedauc.trees.loading, fedauc.trees.selection; exit('numba' in sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+@pytest.mark.parametrize("row_count", [1, 2, 4, 500])
+def test_threads_give_the_scores_of_one_thread(ensemble, monkeypatch, row_count):
+    arguments = ROWS[:row_count], NETWORK_SCORES[:row_count]
+    expected = ensemble.compute_scores(*arguments)
+    monkeypatch.setattr("fedauc.trees.ensemble.MIN_PARALLEL_PAIR_COUNT", 1)
+    with ThreadPoolExecutor(2) as executor:
+        monkeypatch.setattr("fedauc.algorithms.parallel._executor", executor)
+        assert np.array_equal(ensemble.compute_scores(*arguments), expected)

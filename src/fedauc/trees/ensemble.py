@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
+from fedauc.algorithms.parallel import THREAD_COUNT, map_in_parallel
 from fedauc.trees.columns import Bins, Column
 from fedauc.trees.encoding import decode_value, encode_value
 from fedauc.trees.nodes import NO_NODES, Nodes, decode_nodes, join_nodes
@@ -23,6 +24,8 @@ if TYPE_CHECKING:
 
 FORMAT_VERSION = 1
 MAX_MAGNITUDE = 1000.0  # Of a value and of `network_weight`. It keeps every score finite.
+# Of a row and a rule: about 20 ms. A new epoch's leader applies all rules to its reference rows.
+MIN_PARALLEL_PAIR_COUNT = 1 << 25
 
 
 @dataclass(frozen=True, eq=False)
@@ -44,8 +47,18 @@ class Ensemble:
             from fedauc.trees import kernels
 
             self.nodes.check_columns(bins.shape[1])
-            bins = np.ascontiguousarray(bins)
-            kernels.add_rule_values(bins, *self.nodes.compact_table, self._padded_values, scores)
+            bins, rules = (
+                np.ascontiguousarray(bins),
+                (*self.nodes.compact_table, self._padded_values),
+            )
+            if len(bins) * len(self.values) < MIN_PARALLEL_PAIR_COUNT:
+                kernels.add_rule_values(bins, *rules, scores)
+            else:
+                size = -(-len(bins) // THREAD_COUNT)
+                map_in_parallel(
+                    lambda rows: kernels.add_rule_values(bins[rows], *rules, scores[rows]),
+                    [slice(start, start + size) for start in range(0, len(bins), size)],
+                )
 
     @cached_property
     def bin_table(self) -> "BinTable":
