@@ -99,6 +99,30 @@ def test_trim_releases_free_pages_between_live_blocks():
     assert int(subprocess.check_output([sys.executable, "-c", FRAGMENTATION_SCRIPT])) > 64 << 20
 
 
+THREAD_SCRIPT = """
+import sys, psutil
+from concurrent.futures import ThreadPoolExecutor
+from fedauc.coordinator.heap import trim_heap, use_single_arena
+
+if sys.argv[1] == "True":
+    use_single_arena()
+bytes(bytearray(16 << 20))  # Raises the size from which glibc maps a block separately.
+resident_bytes = psutil.Process().memory_info().rss
+executors = [ThreadPoolExecutor(1) for _ in range(4)]
+for executor in executors:
+    executor.submit(lambda size: len(b"x" * size), 8 << 20).result()
+trim_heap()
+print(psutil.Process().memory_info().rss - resident_bytes)
+"""
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="malloc_trim needs glibc")
+@pytest.mark.parametrize("has_single_arena", [False, True])
+def test_trim_releases_the_memory_of_threads_only_in_a_single_arena(has_single_arena):
+    command = [sys.executable, "-c", THREAD_SCRIPT, str(has_single_arena)]
+    assert (int(subprocess.check_output(command)) < 8 << 20) == has_single_arena
+
+
 @pytest.mark.parametrize("is_final", [False, True])
 def test_only_a_final_version_submits_a_trim_to_a_thread(is_final):
     replica, record = Mock(_checkpoint_index=0), Mock()

@@ -10,10 +10,12 @@ def run_coordinator(
     directory: Annotated[Path, typer.Argument(help="A replica directory from `fedauc init`.")],
 ) -> None:
     """Run one coordinator replica."""
+    from fedauc.coordinator.heap import use_single_arena
     from fedauc.coordinator.workers.fork_server import MIN_COMPILING_WORKER_COUNT, ForkServer
     from fedauc.deployment.config import load_replica_config
     from fedauc.process import run_concurrently, run_service
 
+    use_single_arena()
     config = load_replica_config(directory)
     fork_server = ForkServer(config)
 
