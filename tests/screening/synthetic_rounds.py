@@ -31,6 +31,7 @@ class Rounds:
         self.reference_factor = 1  # Multiplies the reference's row count.
         self.fraud_score = 0  # Of every member but the first.
         self.reference_offset = 0
+        self.is_degraded = False
         self.fixed_shards = None  # Replaces the new reference gradients of each round.
         self.generator = np.random.default_rng(0)
         self.class_weights = np.full((MEMBER_COUNT, 2), 100.0)
@@ -77,6 +78,7 @@ class Rounds:
             sizes,
             self.group_indexes,
             TABLES,
+            self.is_degraded,
         )
         request = self.leader.create_request(vectors, updates)
         decision = self.leader.create_decision(screen_products(request, gradients @ vectors.T))
@@ -89,3 +91,27 @@ class Rounds:
 
     def compute_mean_multipliers(self, round_count, **arguments):
         return np.mean([self.run_round(**arguments).multipliers for _ in range(round_count)], 0)
+
+
+def create_rounds(seed, **settings):
+    rounds = Rounds(**settings)
+    rounds.generator = np.random.default_rng(seed)
+    return rounds
+
+
+def draw_noise(rounds):
+    return 2 * OFFSET * rounds.generator.choice([-1, 1], PARAMETER_COUNT)
+
+
+def measure_lasting_noise(hostile_count, seed, monkeypatch):
+    """Return the mean multipliers. The first `hostile_count` members have a quarter of the rows."""
+    # Only the noise screen acts.
+    monkeypatch.setattr("fedauc.screening.discrepancy.Z_THRESHOLDS", (1e9, 1e9))
+    rounds, multipliers = create_rounds(seed, gradients=False), []
+    rounds.class_weights[:] = 4500 / (MEMBER_COUNT - hostile_count)
+    rounds.class_weights[:hostile_count] = 1500 / hostile_count
+    offsets = np.zeros((MEMBER_COUNT, 2, PARAMETER_COUNT))
+    for _ in range(20):
+        offsets[:hostile_count, 0] = draw_noise(rounds) / 2
+        multipliers.append(rounds.run_round(common_offset=offsets).multipliers)
+    return np.mean(multipliers[5:], axis=0)

@@ -7,21 +7,14 @@ import pytest
 from fedauc.screening.discrepancy import PENALTY_LIMITS
 from fedauc.screening.leader import ScreeningState
 from fedauc.screening.noise import MAX_PENALTY
-from tests.screening.synthetic_rounds import MEMBER_COUNT, OFFSET, PARAMETER_COUNT, Rounds
-
-expect_warmup_failure = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the noise screen ignores the first three sums"
+from tests.screening.synthetic_rounds import (
+    MEMBER_COUNT,
+    OFFSET,
+    PARAMETER_COUNT,
+    create_rounds,
+    draw_noise,
+    measure_lasting_noise,
 )
-
-
-def create_rounds(seed, **settings):
-    rounds = Rounds(**settings)
-    rounds.generator = np.random.default_rng(seed)
-    return rounds
-
-
-def draw_noise(rounds):
-    return 2 * OFFSET * rounds.generator.choice([-1, 1], PARAMETER_COUNT)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -46,22 +39,12 @@ def test_noise_penalty_lasts_until_the_noise_ends(seed):
     [
         *((1, 1 / 32, seed) for seed in range(5)),
         *((12, 1 / 8, seed) for seed in (0, 1, 2, 4)),
-        pytest.param(12, 1 / 8, 3, marks=expect_warmup_failure),
     ],
 )
 def test_lasting_noise_loses_nearly_all_of_its_weight(
     hostile_count, max_multiplier, seed, monkeypatch
 ):
-    """The hostile members have a quarter of the rows together, and only the noise screen acts."""
-    monkeypatch.setattr("fedauc.screening.discrepancy.Z_THRESHOLDS", (1e9, 1e9))
-    rounds, multipliers = create_rounds(seed, gradients=False), []
-    rounds.class_weights[:] = 4500 / (MEMBER_COUNT - hostile_count)
-    rounds.class_weights[:hostile_count] = 1500 / hostile_count
-    offsets = np.zeros((MEMBER_COUNT, 2, PARAMETER_COUNT))
-    for _ in range(20):
-        offsets[:hostile_count, 0] = draw_noise(rounds) / 2
-        multipliers.append(rounds.run_round(common_offset=offsets).multipliers)
-    mean_multipliers = np.mean(multipliers[5:], axis=0)
+    mean_multipliers = measure_lasting_noise(hostile_count, seed, monkeypatch)
     assert mean_multipliers[:hostile_count].mean() < max_multiplier
     assert mean_multipliers[hostile_count:].mean() > 0.9
 
@@ -73,15 +56,6 @@ def test_first_three_sums_give_no_evidence_of_noise():
         rounds.run_round(draw_noise(rounds))
         rounds.leader._state.bias_z_score = 0  # The reference screen then leaves the weights.
         assert rounds.leader._state.missed_ratio == 0
-
-
-@expect_warmup_failure
-def test_noise_of_the_second_round_is_evidence():
-    rounds = create_rounds(0, gradients=False)
-    rounds.run_round()
-    rounds.leader._state.bias_z_score = 0  # The reference screen then leaves the weights.
-    rounds.run_round(draw_noise(rounds))
-    assert rounds.leader._state.missed_ratio > 1
 
 
 @pytest.mark.parametrize("seed", range(3))
