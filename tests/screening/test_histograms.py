@@ -89,7 +89,8 @@ def test_member_that_the_network_stage_named_keeps_its_low_weight(consortium):
     ("penalties", "multiplier", "expected_multiplier"),
     [
         ({"reference": 4}, 4 / 16, 1),
-        ({"noise": 40}, 1 / 16, 1),
+        ({"noise": 34}, 1 / 16, 1),
+        ({"noise": 42}, 0, 0),
         ({}, 1 / 16, 1),
         ({"reference": 6}, 2 / 16, 2 / 16),
         ({"reference": 13}, 0, 0),

@@ -25,7 +25,7 @@ The allowance for [large members' required noise](noise-screen-lowers-honest-hol
 **What remains.** An investigation unit has only fraud rows, and so a larger offset per row. With `false_split` added to that attack, one with 12% of the fraud still fell to 1/16 in the network stage.
 
 **The inheritance.** The boosting stage kept every weight that `reference` or `noise` had halved in the network's last version. Honest members have such penalties for a few rounds, so one of five
-all-honest `bank_pilot` jobs boosted with 89% of the weight. Now only a finding, or a reference penalty that leaves an eighth, lasts. A noise penalty becomes an alignment penalty, which still
+all-honest `bank_pilot` jobs boosted with 89% of the weight. Now only a finding, or a penalty at a screen's limit, lasts. A lower noise penalty becomes an alignment penalty, which still
 covers the counting rounds, and decays without new evidence. That gives an attacker little that it could not get by starting with the boosting stage.
 
 | `card_window-900k`, that job after 90 boosting rounds | AUC; recall | The honest unit's weight |
@@ -35,6 +35,9 @@ covers the counting rounds, and decays without new evidence. That gives an attac
 
 Both rows have the [step rows' confirmation](../../decisions/screening-histograms.md#the-step-rows-confirm-an-excess). The higher threshold for inheriting cost rules-40k .0016 under `separate_patterns@0.15`, and .0017 under a large set's
 `shared_noise@0.12`, in one run each.
+
+**A wrong step.** At first, every noise penalty decayed. On the seed 91401, a large set with `shared_noise@0.12` then regained a fifth of its weight, and cost rules-40k .0197 against a margin of .017.
+At the network stage's end, such attackers have penalties of 43 or 44, and the honest unit had 28 to 31. So a penalty of 38 or more lasts. That job now loses .0093.
 
 **Tests.** `test_large_members_are_not_blamed_for_noise_that_they_cannot_cause` and `test_only_a_finding_or_high_penalties_outlast_the_network_stage`.
 
