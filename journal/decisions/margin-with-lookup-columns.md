@@ -80,3 +80,6 @@ The leader now computes the deviation from the noise's factors, and the limit in
 A member that adds no noise can use that allowance for a lasting pull. The bound on each weight still applies. With 250 reference fraud rows, one seed of rules-40k lost .0039 AUC and .029 recall
 to `padded_lookup_injection` with `false_split`, and .0005 and .009 to `lookup_noise@2` with `leaf_reversal@5`.
 `test_privacy_noise_of_a_small_consortium_is_no_pull` fails on all its six seeds without the allowance.
+
+**The recall with a small reference.** The report first stated 40% for it, as for larger ones. On the seed 91402, the padded attack then cost rules-40k .0082 AUC and 41% of the recall.
+The likely cause is the bound on a weight without a fraud step row, which is 5.2 with 250 reference fraud rows, and 2.3 with 5,000. A lower bound was not tried. The stated margin is 50%.

@@ -9,11 +9,11 @@ class Margin(NamedTuple):
     min_row_count: int
     small_set: float  # Against a job in which they are honest.
     large_set: float  # Against a job without them.
+    recall_share: float = 0.4  # Of the recall at 0.1% false positives, for a small set.
 
 
-MARGINS = Margin(4500, 0.009, 0.014), Margin(900, 0.012, 0.015), Margin(225, 0.019, 0.019)
+MARGINS = Margin(4500, 0.009, 0.014), Margin(900, 0.012, 0.015), Margin(225, 0.019, 0.019, 0.5)
 WORKING_SET_MARGINS = (Margin(4500, 0.009, 0.016),)
-RECALL_MARGIN = 0.4  # The share of the recall at 0.1% false positives that a small set costs.
 
 
 def get_margin(reference_fraud_row_count: int, has_working_set: bool = False) -> Margin | None:
