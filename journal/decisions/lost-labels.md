@@ -69,6 +69,7 @@ recorded shares. A wait without an end would keep a model that misses every new 
 |---|---|---|---|
 | 43, warm | 10 of 10 | +.0001 to +.0046 | +.0009 on the first day, falling to -.0056 |
 | 61, warm | 10 of 10 | +.0010 to +.0048 | -.0018 to +.0019 |
+| 831, warm, with trees | 10 of 10 | +.0012 to +.0056 | -.0025 to +.0036 |
 
 So no promotion made the served model worse, but on seed 43 it fell over .003 behind the correct chain. No promotion rule can prevent that, because the older model is worse still.
 

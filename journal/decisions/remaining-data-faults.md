@@ -15,6 +15,8 @@ The values' effects are random (*codes*) or linear (*counts*). Cells are means o
 | No line | 901 to 905 | .7860 | .7959 |
 | -1 to 1 | The same | .7744 | .8271 |
 | **-0.25 to 0.25** | The same | .7896 | .8094 |
+| No line | 911 to 915, unused | .7865 | .7904 |
+| **-0.25 to 0.25** | The same | .7875 | .8040 |
 
 **Wrong guess:** one more input without basis functions would be free. At full scale it cost codes .012, probably because it outweighs the sparse indicators.
 

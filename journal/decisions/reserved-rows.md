@@ -70,6 +70,25 @@ So there is no measurable bias, but one table's error is as large as the AUC lim
 A month of warm starts on a newly drawn pilot gave -.0030; -.031. A test now also shows that the labels of report rows reach no input of the training.
 Only a larger table reduces this error. No final version of these runs had trees, so the boosting stage's figures were not tested in this way.
 
+## With the boosting stage
+
+The same benchmarks ran again with default jobs, which now have rules. Cells are the recorded minus the test AUC; recall.
+The *control* is one job on an independent draw of the held-out table (`--control`), measured on the same report rows. It is as good as the others, and has seen none of their rows.
+
+| Tables | Jobs | Mean | The control |
+|---|---|---|---|
+| The pilot | 5 cold, seeds 801 to 805 | +.0028; **+.054** | +.0014; +.048 |
+| The same, and members hold every held-out row | The same | -.0011; **+.055** | The same |
+| The same, in windows of 30 days | 30 daily | **+.0078; +.086** | +.0055; +.036 |
+| A new draw (seed 878), in such windows | 30 daily | **+.0057**; +.038 | +.0056; +.011 |
+| 16 new draws (seeds 841 to 856), in process | One each | +.0004 ± .0007; -.006 ± .011 | |
+
+So the first four rows miss a limit of .005 or .05, and the control explains most of that. One table's deviation is .003; .043, because a few legitimate bursts set the threshold.
+The months' recall exceeds the control's by .050 and .027, which is unexplained. It does not grow along the chain: the first, cold job of the pilot's month already had +.102.
+
+**A weak control misled.** A job without reference rows gave +.0035; +.041 on the pilot's month, and so suggested a leak of .004 AUC. `table_draws` had also taken the final version
+for the network's, so its two columns were always equal.
+
 ## Intervals of a promotion
 
 They now treat a day or a `split_column` value as a unit, as `compare` does. The client sends each report row's group with the promoted model's scores.
