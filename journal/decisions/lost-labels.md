@@ -63,13 +63,14 @@ recorded shares. A wait without an end would keep a model that misses every new 
 
 ## A loss that grows each day
 
-`python -m benchmarks.quality.month.lost_label_chain` runs eleven daily jobs, and loses one more day before each of the last ten. These are single runs, without trees.
+`python -m benchmarks.quality.month.lost_label_chain` runs eleven daily jobs, and loses one more day before each of the last ten. These are single runs, and the first two have no trees. Two first jobs on equal files differed by .003 and by .004.
 
 | Seed, start | Promoted | Next-day AUC minus the replaced model's | Minus that of a chain on correct files |
 |---|---|---|---|
 | 43, warm | 10 of 10 | +.0001 to +.0046 | +.0009 on the first day, falling to -.0056 |
 | 61, warm | 10 of 10 | +.0010 to +.0048 | -.0018 to +.0019 |
 | 831, warm, with trees | 10 of 10 | +.0012 to +.0056 | -.0025 to +.0036 |
+| 43, warm, with trees | 10 of 10 | +.0004 to +.0044 | -.0045 to +.0007; below -.003 on three days |
 
 So no promotion made the served model worse, but on seed 43 it fell over .003 behind the correct chain. No promotion rule can prevent that, because the older model is worse still.
 
