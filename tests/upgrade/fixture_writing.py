@@ -1,10 +1,10 @@
 """What the fixture writers share. It must run with the source of every earlier release.
 
-The certificates are valid for a century, and their keys protect nothing. Tests import this
-module's constants, so the modules that only earlier releases have are imported inside functions.
+The certificates are valid for a century, and their keys protect nothing.
 """
 
 import asyncio
+import importlib
 import json
 import subprocess
 import sys
@@ -36,6 +36,14 @@ MEMBER_NAMES = [f"bank_{index}" for index in range(4)]
 CENTURY = timedelta(days=36_500)
 
 
+def import_moved_module(package, subpackage, name):
+    """Releases before 0.5.0 have no `subpackage`."""
+    try:
+        return importlib.import_module(f"fedauc.{package}.{name}")
+    except ModuleNotFoundError:
+        return importlib.import_module(f"fedauc.{package}.{subpackage}.{name}")
+
+
 def generate_columns(generator, row_count):
     label = generator.random(row_count) < 0.2
     is_online = generator.random(row_count) < 0.3 + 0.4 * label
@@ -56,7 +64,7 @@ def write_table(path, columns):
 
 
 def create_deployment(directory, stack):
-    from fedauc.simulation.local_cluster import reserve_port
+    reserve_port = import_moved_module("simulation", "cluster", "local_cluster").reserve_port
 
     authority = sys.modules[provisioning.Authority.__module__]
     authority.AUTHORITY_LIFETIME, authority.CLOCK_SKEW_ALLOWANCE = CENTURY, CENTURY / 10
@@ -88,7 +96,8 @@ def start_members(root, member_source, last_version):
 
     class StallingMember(Member):
         def answer_model(self):
-            model = self.session.model
+            session = self.session  # From 0.5.0 on, it also answers an uncommitted version.
+            model = getattr(session, "get_epoch_model", lambda: session.model)()
             if self.name == MEMBER_NAMES[0] or not model or model.version < last_version:
                 super().answer_model()
 
@@ -132,13 +141,15 @@ def write_outputs(root, cluster, last_version):
 @contextmanager
 def create_fixture(release, record_format_version):
     """Yield a directory, which then becomes the archive of `release`."""
-    from fedauc.rounds.records import RECORD_FORMAT_VERSION
-
-    if record_format_version != RECORD_FORMAT_VERSION:
+    records = import_moved_module("rounds", "state", "records")
+    if record_format_version != records.RECORD_FORMAT_VERSION:
         sys.exit(f"PYTHONPATH must name the source directory of fedauc {release}")
     with tempfile.TemporaryDirectory() as root:
         yield Path(root)
-        with tarfile.open(Path(__file__).with_name(f"release-{release}.tar.xz"), "w:xz") as archive:
+        for path in Path(root).glob("deployment/replicas/*/ballast"):  # Incompressible filler.
+            path.unlink()
+        path = Path(__file__).with_name(f"release-{release}.tar.xz")
+        with tarfile.open(path, "w:xz", preset=9) as archive:  # Its window spans the replicas.
             archive.add(
                 root, ".", filter=lambda entry: entry.replace(uname="", gname="", deep=False)
             )

@@ -85,10 +85,10 @@ def assert_log_verifies(root):
     assert verification.digest == read_expected(root)["versions"][-1]["digest"]
 
 
-def assert_history_is_unchanged(cluster, root):
+def assert_history_is_unchanged(cluster, root, version_count=None):
     versions = [summary for job_id in JOB_IDS for summary in cluster.list_versions(job_id)]
     expected = read_expected(root)["versions"]
-    assert select_fields(msgspec.to_builtins(versions), expected) == expected
+    assert select_fields(msgspec.to_builtins(versions[:version_count]), expected) == expected
 
 
 def assert_scores_are_unchanged(root, version, model_path):
