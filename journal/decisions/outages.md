@@ -34,7 +34,8 @@ Names omit `test_`.
 | `repeated_round_with_a_silent_member_commits_between_epochs` (2), `waiting_round_waits_for_a_member_that_first_finishes_the_previous_epochs_update` | A member's wait belonged to the epoch. It now belongs to the round: an update with an earlier key restarts the timeout, and a member that alone kept the round open has two timeouts in all epochs of one leader. `rounds/reopened_rounds` |
 | `replicated_state_does_not_grow_with_the_job_count` | See below. `rounds/spilled_list` measures the state's objects, and no longer its encoding, which must hold every job |
 
-`first_round_outage` and both cases of `slow_reconnection` stay. Each gives the round's timer the same events as a passing test that requires the opposite decision.
+`first_round_outage` and both cases of `slow_reconnection` gave the round's timer the same events as a passing test that requires the opposite decision.
+The timer later got the link's state, which decides [the first](../bugs/rounds/outage-doubles-in-a-new-epoch.md) and [one of the others](../bugs/rounds/reconnection-ends-waiting-rounds.md).
 
 ## The history of jobs
 
@@ -55,5 +56,24 @@ A job every 14 days took 147 CPU seconds, and a daily one 1,583.
 
 In the daily run, the largest replica had at most 182 MB until day 190, at least 190 MB in the last 45 days, and 195 MB at the end. That is not quite flat. `tracemalloc` over 70 further jobs
 found 1.5 kB per job in each main process, mostly the log's cached headers, which have a bound. The remaining growth was not traced. The workers and native memory were not examined.
+
+A thread in each process then logged its resident memory, glibc's live bytes and Python's objects through the year. The summaries of jobs, my first
+suspect, were not the cause. There were three:
+
+| Cause | Change |
+|---|---|
+| Old reference cycles: closed connections, a previous generation's whole replica, and a class that each `trim_heap` created. Python starts a full collection only after millions of new objects | Every service collects once an hour |
+| The cache of eight segments' headers filled only around day 320, after the day from which the test compares | None in the product. The benchmark reduces it to two, like the other caches |
+| `malloc_trim` does not release the end of a thread's own arena, so the leader grew as each of its 20 threads reached a new peak | A replica has one arena |
+
+| Largest replica with its worker, MB; one run each | Peak until day 190 | Day 380 | Lowest value in each 45 days, from day 111 |
+|---|---|---|---|
+| Before, with that thread | 182 | 191 | |
+| Collections and the smaller cache, with that thread | 181 | 185 | 171, 174, 173, 177, 180, 182 |
+| One arena too, without that thread | 167 | 172 | 163, 164, 164, 166, 167, 170 |
+
+Followers and members are now flat. The leader still gains about 25 kB a day in this benchmark, which was not traced. The likely cause is fragmentation
+by the requests that decode all jobs. With default caches and without such requests, a leader had 119.8, 118.6, 118.5 and 119.1 MB after each 40 jobs,
+and 600 connections added no live bytes. The single arena's effect on a round's time was not measured.
 
 On three real disks of 100 MiB (tmpfs), an endless job failed with 16 MB free on each. After another program had taken every byte, all three replicas started, elected a leader, exported a version and erased.
