@@ -51,12 +51,11 @@ def run_job(data_directory, draw_class_rows, member_count=MEMBER_COUNT, id_colum
         return list(run_rounds(consortium, settings, evaluation_interval=1000))
 
 
-def measure_clipping_loss(data_directory, draw_class_rows):
+def measure_clipping_loss(data_directory, draw_class_rows, seed=0):
     """Return what the network stage's row clipping and noise cost."""
+    options = {"boosting_rounds": 0, "seed": seed}
     expected, actual = (
-        run_job(data_directory, draw_class_rows, sum_noise=sum_noise, boosting_rounds=0)[
-            -1
-        ].metrics.auc
+        run_job(data_directory, draw_class_rows, sum_noise=sum_noise, **options)[-1].metrics.auc
         for sum_noise in (0, 1)
     )
     return expected - actual
