@@ -63,3 +63,10 @@ def test_pages_that_the_source_names_exist():
     texts = (path.read_text(encoding="utf-8") for path in (ROOT / "src").rglob("*.py"))
     names = {name for text in texts for name in re.findall(r"(?:docs|journal)/[\w/-]+\.md", text)}
     assert [name for name in names if not (ROOT / name).exists()] == []
+
+
+def test_known_issues_name_exactly_the_files_with_expected_failures():
+    page = (ROOT / "docs/reference/known-issues.md").read_text(encoding="utf-8")
+    paths = (path for path in (ROOT / "tests").rglob("test_*.py") if path != Path(__file__))
+    names = {str(path.relative_to(ROOT)) for path in paths if "mark.xfail" in path.read_text()}
+    assert set(re.findall(r"tests/[\w/]+\.py", page)) == names
