@@ -67,6 +67,6 @@ Round 80, without the screen:
 | 512 splits, four per probe | .9474; .423 | .9378; .289 | .8562; .116 |
 | The same with leaf rates of .4 and .9 | .9476; .427 | .9368; .291 | .8537; .111 |
 
-The last row reaches `card_window`'s recall about 20 rounds earlier, but harms small tables. It would have to follow the fraud count, and the margins would need new measurements.
+The last row reaches `card_window`'s recall about 20 rounds earlier, but harms small tables. So the steps [now follow the fraud count](growth-rates.md).
 The final blend of .9 costs `card_window` .003 recall, and gains `instant_scams` .0004 AUC. Averaging the last versions, network weights of .55 and 1, a heavier tail, a smaller prior
 and twice the sampled rows gained nothing. Requests of 8,000 coordinates lost .0003.
