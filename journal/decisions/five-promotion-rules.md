@@ -47,6 +47,7 @@ Members that are rightly screened out and hold a quarter of the fraud rows now w
 | 72 | With the first change, without trees | 44 | 21; 0 |
 | 73, `--repeats 1` | With both, and the boosting stage | 22 | 13; 0 |
 | 811 | The same | 44 | 23; 0 |
+| 813, `--repeats 1` | The same | 22 | 12; 0 |
 
 ## Former expected failures
 
