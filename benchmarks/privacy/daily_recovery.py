@@ -17,7 +17,12 @@ from types import SimpleNamespace
 import numpy as np
 import torch
 
-from benchmarks.privacy.row_recovery import PRIOR_ROW_COUNT, compute_errors, describe_errors
+from benchmarks.privacy.row_recovery import (
+    MAX_ERROR,
+    PRIOR_ROW_COUNT,
+    compute_errors,
+    describe_errors,
+)
 from benchmarks.privacy.sum_fit import RecordedSum, SumProblem, add_fit_arguments, fit_sums
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.scores import interpolate_table
@@ -134,7 +139,7 @@ def compute_mean_coefficients(model, sums, rows):
 
 
 def measure_class(source, jobs, class_index, arguments):
-    """Return the error of each target row."""
+    """Return the errors of the target rows, and of the controls, by their descriptions."""
     model, holdout = (
         create_spec_model(TrainingSettings().model, source.spec),
         source.holdout_features,
@@ -171,7 +176,24 @@ def measure_class(source, jobs, class_index, arguments):
                 background=reference[~is_hard][:BACKGROUND_ROW_COUNT],
             ),
         )
-    return compute_errors(rows, fit_sums(model, sums, problem, arguments.steps), holdout)
+    estimates = fit_sums(model, sums, problem, arguments.steps)
+    errors = {"members' rows": compute_errors(rows, estimates, holdout)}
+    if not class_index:
+        errors |= compare_unique_rows(rows, reference, estimates, holdout)
+    return errors
+
+
+def compare_unique_rows(rows, reference, estimates, holdout):
+    """With few columns or with bursts, estimates also match rows that are in no sum.
+
+    A row is unique if no other one is within twice the limit. The fit's prior lacks the others.
+    """
+    known_rows, errors = np.vstack([rows, reference[: 2 * PRIOR_ROW_COUNT]]), {}
+    others = reference[PRIOR_ROW_COUNT : 2 * PRIOR_ROW_COUNT]
+    for name, targets in ("members' unique rows", rows), ("other unique rows", others):
+        is_unique = compute_errors(targets, known_rows, holdout, rank=1) > 2 * MAX_ERROR
+        errors[name] = compute_errors(targets[is_unique], estimates, holdout)
+    return errors
 
 
 def main():
@@ -193,8 +215,11 @@ def main():
     source = load_all_days(arguments)
     jobs = load_jobs(source, arguments)
     for name in arguments.classes:
-        errors = measure_class(source, jobs, class_names.index(name), arguments)
-        print(f"{name}, {sum(map(len, jobs))} sums: {describe_errors(errors)}", flush=True)
+        print(f"{name}, {sum(map(len, jobs))} sums")
+        for title, errors in measure_class(
+            source, jobs, class_names.index(name), arguments
+        ).items():
+            print(f"  {title}: {describe_errors(errors)}", flush=True)
 
 
 if __name__ == "__main__":
