@@ -112,3 +112,19 @@ One of 12 members added 2^20 to one coordinate, for 12 rounds on the real state 
 
 Suspects are now screened in small groups. The liar is then named in 10 and 11 rounds; with 60 rows, 2 sums
 still wrap and take no step. The `two_replicas` view does not include those small groups.
+
+## Thirty days of bank_pilot
+
+The earlier fits used tables of 34 columns or more. bank_pilot has 13, and its warm starts took about 25 rounds, so 30 days gave 754 sums. One fit of 10,000 steps matched 106 of 3,960 fraud rows.
+Most of that is chance or bursts: the estimates also matched 39 of 1,808 held-out rows that the prior lacked. The rows without a neighbor show a real leak, though:
+
+| Unique rows | Within 0.25 | Within 0.5 | Lowest error |
+|---|---|---|---|
+| The members' 2,459 | 11 | 166 | .09 |
+| 994 held-out ones | 0 | 18 | .32 |
+
+The held-out rows are of later days, which may explain a part of the difference. But the row with the error of .09 had no other member row within 1.36.
+A `cards` table with 774 fraud rows and 359 sums had no match, and a lowest error of .81.
+
+**The goal that 30 days reveal no unique row is therefore missed on bank_pilot.** No remedy was measured. The noise per sum ignores the table's width and the count of a job's rounds, and either could enter it.
+The fit assumes that members keep their rows; a sliding window was not run.

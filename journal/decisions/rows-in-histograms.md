@@ -41,3 +41,9 @@ but the cells of larger nodes carry as much energy. Skipping the stage on small 
 
 **Published rules.** Values and splits are computed from the noisy sums and the step rows, so they reveal no more of a member's row than the sums. The first bin edges
 were values of reference rows, down to the largest one. An edge is now the shortest binary fraction between two values, and each bin has eight reference rows.
+
+**A control without noise.** With the seed 911, the fit matched 0 of 999 and 1 of 3,960 rows, against 0 and 1 of 5,004 others. But it also matched 0 of the 999 with `--sum-noise 0`.
+So at the stage's own round limit, this fit says little about the noise.
+
+**Counted buckets.** The fit cannot run on a large job's 150,000 fraud rows in reasonable time, and counts of single columns give it no joint information. `count_recovery.py` measures what they do reveal.
+On card_window-900k, a count's noise is 2.0 rows. One job separates one fraud row from none with an AUC of .64, and 30 jobs with .97. Finer buckets make more values unique: 35,289 of 262,150 buckets had one fraud row.
