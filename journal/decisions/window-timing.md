@@ -4,7 +4,7 @@
 
 Does the default job reach card_window's target, a test AUC of .9452 and a recall of .413 at 0.1% false positives, within 300 s? The goal is 120 s.
 
-**No run reached either figure, so there is no time to the target.** At 31e52c50, the job ends after 188 to 195 s with an AUC of .9377 to .9439 and a recall of
+**At 6bd475d2 it does, after 80 to 86 s** ([later runs](#later-runs)). The first measurement, which the next sections describe, never reached either figure. At 31e52c50, the job ends after 188 to 195 s with an AUC of .9377 to .9439 and a recall of
 .327 to .386. Later commits, among them 8175b14c and 84d61d35, change when the boosting stage ends and which model a job keeps. They were not measured.
 
 ## Method
@@ -94,3 +94,46 @@ boosting round, and downloads about 120 KB and 12 KB. The uploads of 300 members
 6. **The starts** take 10 to 15 s for the first commit and 3 s for the first boosting round.
 
 With today's bytes and round counts, the bounds add up to 118 s before any computation or start.
+
+## Later runs
+
+The method is the same, with `--stride 15`, so a time can be up to 8 s too long. e3c29eb8 adds [counted values](counted-values.md), a [shorter network stage](large-jobs.md) and
+[overlapping rounds](overlapping-rounds.md); its seeds are 4101 to 4103. 6bd475d2 adds [larger steps](growth-rates.md), waiting counting rounds, the handling of
+[absent members](absent-members-in-rules.md) and corrected screens; its seeds are 4301 to 4303, and its target AUC is .0001 higher. Runs with and without faults alternated, but the two commits did not.
+In the runs marked *, the virtual CPUs waited 229 to 1,202 s for the host, against at most 62 s in the others. So the commits' times are not comparable, but their round counts are.
+
+| Commit | Scenario | To target, s | Its version | Job, s | Test AUC; recall | Excluded |
+|---|---|---|---|---|---|---|
+| e3c29eb8 | `three_sites` | 100 | 107 | 139 | .9475; .422 | 0 |
+| | | 140* | 106 | 198 | .9478; .425 | 0 |
+| | | 87* | 70 | 151 | .9486; .434 | 0 |
+| | `three_sites_with_faults` | 244* | 195 | 244 | .9451; .405 | 26 |
+| | | 136* | 74 | 276 | .9467; .406 | 15 |
+| | | 168* | 120 | 267 | .9472; .424 | 15 |
+| 6bd475d2 | `three_sites` | 81 | 65 | 144 | .9488; .436 | 0 |
+| | | 80 | 69 | 148 | .9486; .436 | 0 |
+| | | 86 | 71 | 148 | .9489; .436 | 0 |
+| | `three_sites_with_faults` | 86 | 55 | 214 | .9478; .433 | 15 |
+| | | **232** | 200 | 232 | .9456; .404 | 15 |
+| | | 97 | 61 | 218 | .9462; .418 | 15 |
+
+The scenario with faults has 15 hostile members, and the lower target of .9423; .393. Its one miss of 180 s stayed at a recall of .392 until the last 12 rounds, which wait for the slow members.
+Those rounds take about 65 s of each such job.
+
+Of the 80 s without faults, the first commit takes 12 to 14 s, the other network rounds 35 to 41 s, the counting rounds and the first rules about 16 s, and 30 further rounds 16 s.
+The counting rounds upload 2.3 GB, which needs 9 s on two links. So the network stage is now the largest gap, and its descent still oscillates for up to ten rounds.
+
+## A day's table
+
+`benchmarks.speed.time_to_target mixed-1000 --rounds 20` ran alternately for both commits, with seeds 4201 to 4203.
+
+| | fc9131d | 1359b1e3 |
+|---|---|---|
+| To target on loopback, s | 8.3 / 6.5 / 7.0 | 6.8 / 5.2 / 6.3 |
+| Its round, ms | 346 / 304 / 312 | 363 / 354 / 361 |
+| To target on simulated sites, s | 18.2 / 16.2 / 14.8 | 15.8 / 13.7 / 14.6 |
+| Its round, ms | 1,339 / 1,376 / 1,047 | 1,382 / 1,451 / 1,284 |
+| KB per member and round | 92 | 129 |
+
+The gain comes from an earlier first commit and from one or two fewer rounds. A round is slower than in 0.4.0, and has 40% more bytes; I did not trace which change added them.
+On simulated sites it takes twice the 0.6 s that the links and trips need, in both releases.
