@@ -11,3 +11,5 @@ Such a run cannot answer these:
 
 The smallest layout that answers them has three replicas, an operator's machine, and enough member machines that their CPU time is a small part of a round.
 A boosting round of card_window takes 5 CPU seconds over all members, which is 50 ms on twelve machines of 8 cores.
+
+A second run repeats the timings on the release's code, with more seeds. It runs three such deployments at once, which takes the same machine time as one after another.
