@@ -641,3 +641,17 @@ to a factor of 2.
 
 The median gap was 1.1-1.2 s. Faults were as little as 10 s apart, so a gap can include a wait for slow members. The table
 omits five faults that fell into a majority's recovery, and 17 whose gaps, of 9.9-29.3 s, include the start of the next job.
+
+## Kills on simulated sites before 0.5.0
+
+These were measured during the development of 0.5.0. Runs on separate machines replaced them on the results page.
+
+    python -m benchmarks.faults.failover_cost DATA_DIR --rounds 36 --faults 10:kill:leader 30:kill:helper
+
+On simulated sites, a killed replica adds this much time to the three rounds that follow. Each figure is one kill, and
+the goal is 2 s.
+
+| Round | Median round, s | The leader is killed, s | The helper is killed, s |
+|---|---|---|---|
+| Boosting, `card_window` | 0.55 | 2.00, **2.03** | 1.35, 1.25 |
+| Network, `mixed-1000` | 1.25, 1.47 | **2.4, 4.3** | **2.7**, 1.6 |
