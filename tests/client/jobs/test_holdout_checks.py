@@ -1,89 +1,26 @@
 """The verdict on a held-out table does not depend on how the job starts, or on its network."""
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-import torch
 
-from fedauc.algorithms.metrics import compute_metrics
-from fedauc.algorithms.model import ModelSettings
-from fedauc.api import FedaucError, JobSpec, TrainedModel, predict_table
+from fedauc.api import JobSpec, predict_table
 from fedauc.client.jobs.check import check_job
 from fedauc.client.jobs.submission import create_request, read_job_holdout
 from testing.table_corruptions import CORRUPTIONS, corrupt_table
+from tests.client.jobs.holdout_verdicts import (
+    create_models,
+    create_periodic_window,
+    create_table,
+    list_verdicts,
+)
 from tests.client.support import catch_error, write_job_table
-
-BUILT_IN = ModelSettings(hidden_sizes=())
-MODULE = ModelSettings(module=f"{__name__}:create_module")
-
-
-def create_module(input_width):
-    return torch.nn.Linear(input_width, 1)
-
-
-def create_table(seed, fraud_count=600, legitimate_count=4000):
-    generator = np.random.default_rng(seed)
-    labels = generator.permutation(fraud_count + legitimate_count) < fraud_count
-    values = generator.normal(0.8 * labels, 1, (6, len(labels)))
-    is_present = generator.random((2, len(labels))) < 0.5
-    return pa.table(
-        {
-            "amount": np.exp(3 + values[0]),
-            "balance": values[1],
-            "velocity": values[2],
-            "device_risk": np.where(is_present[0], values[3], np.nan),
-            "fee": np.exp(values[4]) * is_present[1],
-            "attempts": values[5].round().clip(-2, 2) + 2,
-            "channel": generator.choice(["web", "shop", "phone"], len(labels)),
-            "label": labels,
-        }
-    )
-
-
-def create_models(table, path, **column_weights):
-    """Return a built-in model and a module. Each scores a weighted sum of the continuous inputs."""
-    column_weights["channel"] = 0
-    pq.write_table(table, path)
-    holdout, models = read_job_holdout(JobSpec(holdout=str(path)), None), []
-    weights = np.concatenate(
-        [
-            np.eye(item.width)[0] * column_weights.get(item.column, 1)
-            for item in holdout.spec.features
-        ]
-    )
-    for settings in BUILT_IN, MODULE:
-        model = TrainedModel(
-            version=1,
-            job_name="daily",
-            label="label",
-            feature_spec=holdout.spec,
-            model_settings=settings,
-            weights=np.float32([*weights, 0]).tobytes(),
-        )
-        scores = predict_table(model, table, [MODULE.module])[::2]
-        metrics = compute_metrics(scores[holdout.labels[::2]], scores[~holdout.labels[::2]])
-        models.append(msgspec.structs.replace(model, metrics=metrics))
-    return models
 
 
 @pytest.fixture(scope="module")
 def models(tmp_path_factory):
     return create_models(create_table(0), tmp_path_factory.mktemp("verdicts") / "first.parquet")
-
-
-def list_verdicts(models, table, directory):
-    """Return whether a cold start, a warm start and a module's warm start refuse `table`."""
-    pq.write_table(table, path := directory / "holdout.parquet")
-    verdicts = []
-    for parent, promoted in (None, models[0]), *zip(models, models, strict=True):
-        spec = JobSpec(holdout=str(path), model=promoted.model_settings, has_immutable_rows=True)
-        try:
-            verdicts.append(check_job(spec, parent, promoted).has_fault)
-        except FedaucError:
-            verdicts.append(True)
-    return verdicts
 
 
 @pytest.mark.parametrize("seed", range(1, 6))
@@ -166,14 +103,10 @@ def test_copies_do_not_count_for_the_size_of_a_table(
 
 @pytest.mark.parametrize("day_count", [2, 7])
 def test_strong_periodic_column_is_refused_only_if_it_triples_the_alert_rate(tmp_path, day_count):
-    def create_window(first_day):
-        table, generator = create_table(first_day), np.random.default_rng([1, first_day])
-        days = generator.uniform(first_day, first_day + day_count, len(table))
-        return table.append_column("periodic", [np.cos(2 * np.pi * days / 7)])
-
     for day in range(7):
-        models = create_models(create_window(day), tmp_path / "first.parquet", periodic=1.0)
-        table = create_window(day + 1)
+        window = create_periodic_window(day, day_count)
+        models = create_models(window, tmp_path / "first.parquet", periodic=1.0)
+        table = create_periodic_window(day + 1, day_count)
         scores = predict_table(models[0], table)[~table["label"].to_numpy()]
         thresholds = [t for t in models[0].metrics.thresholds if t.false_positive_rate >= 0.01]
         ratios = [np.mean(scores > item.score) / item.false_positive_rate for item in thresholds]
