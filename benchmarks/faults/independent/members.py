@@ -11,6 +11,7 @@ from pathlib import Path
 
 from benchmarks.faults.independent.events import EventWriter, hash_values, select_coordinates
 from benchmarks.faults.independent.settings import Settings, load_settings
+from fedauc.algorithms.parallel import start_threads
 from fedauc.deployment.config import MemberConfig, load_member_config
 from fedauc.member.member import Member
 from fedauc.process import run_service
@@ -160,4 +161,5 @@ async def serve_members(settings: Settings, names: list[str]) -> None:
 
 
 if __name__ == "__main__":
+    start_threads()
     run_service(serve_members(load_settings(Path(sys.argv[1])), sys.argv[2:]))
