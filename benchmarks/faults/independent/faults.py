@@ -161,6 +161,9 @@ class FaultInjector:
             subprocess.run(["cp", "-aT", source, backup], capture_output=True, check=False)
 
     def _replace_replicas(self, replica_ids: list[int], *options: str) -> None:
+        # With one of three replicas lost, a further restart would need a forced generation.
+        self._disarm_triggers()
+        time.sleep(1)  # A member may have claimed a trigger already.
         with self._lose_disks(replica_ids):
             self._enroll_replicas(replica_ids, *options)
 
@@ -176,6 +179,7 @@ class FaultInjector:
         """The removed replica keeps running until its successor is installed."""
         deployment = self._deployment
         self._disarm_triggers()
+        time.sleep(1)
         deployment.wait_until_recovered()
         ids, consortium = self._select_any_replica(), deployment.settings.consortium_directory
         deployment.require_command("revoke", consortium, ids[0], "--role=replica")
