@@ -112,7 +112,7 @@ All 122 cases ran at e3c29eb8, and 93 passed unchanged. Two, log-6 and S11, show
 | history-3 | The queue has replaced the refusal. A delayed copy of the request starts no second job |
 | log-7 | The single replica keeps the damaged entry, and need not lead |
 
-At 96872e6d, 114 of the 122 ran again with those adaptations: 112 passed, and log-6 and S11 were as before. The others had not finished.
+At 96872e6d, all 122 ran again with those adaptations: 120 passed, and log-6 and S11 were as before.
 The three input scripts of 0.4.0's faults, on sentinel rows, overfitting and an optional column, pass at 3e54811c.
 
 ## Not covered
