@@ -15,3 +15,5 @@ until they end, they look like members whose packets are lost, and need the long
 **Tests.** `tests/transport/test_flow_control.py`. Its test of unfinished handshakes had used idle sockets, and now sends a first byte.
 
 **Later.** [Handshake pacing](../../decisions/handshake-pacing.md) counts the rate of answered handshakes, so stalled ones no longer count.
+`test_idle_sockets_without_a_certificate_do_not_lengthen_the_election_timeout` became the case with no bytes of
+`test_stalled_anonymous_handshakes_do_not_lengthen_the_election_timeout`.
