@@ -22,4 +22,8 @@ but two of the seeds 41004-41045 exceed the margin: .0191 with 41018, and .0182.
 The mean loss of the seeds 41010-41029 is .0106, and was .0104.
 
 **Test.** `tests/screening/test_slow_holder_margin.py` has the job of six rounds. Both of its seeds meet the margin since the
-[step's limit follows the noise](../../decisions/noise-below-the-screen.md). The other seeds were not run again.
+[step's limit follows the noise](../../decisions/noise-below-the-screen.md).
+
+**Later runs.** The test's job met the margin with each of 103 seeds: 41004-41105 and 41110. The mean loss is .0092, with a standard deviation of .0031.
+The worst are .0168 with 41031, and .0160 with 41018, so another seed may still exceed it. No expected failure was found.
+With 100 members and 60,000 or 120,000 rows, the first seven and six of those seeds lost at most .0061.
