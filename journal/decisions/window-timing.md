@@ -137,3 +137,6 @@ The counting rounds upload 2.3 GB, which needs 9 s on two links. So the network 
 
 The gain comes from an earlier first commit and from one or two fewer rounds. A round is slower than in 0.4.0, and has 40% more bytes; I did not trace which change added them.
 On simulated sites it takes twice the 0.6 s that the links and trips need, in both releases.
+
+Two further checks ran once at 37e9be38's source, on a busy machine. `fedauc simulate mixed-10000 --rounds 20` ended after 133 s without a violation.
+`benchmarks.faults.slow_links` had no election with 1,000 members at 1,000, 100 and 20 Mbit/s. Its slower cases did not finish in time, so they have not run since [handshake pacing](handshake-pacing.md).
