@@ -139,4 +139,4 @@ The gain comes from an earlier first commit and from one or two fewer rounds. A 
 On simulated sites it takes twice the 0.6 s that the links and trips need, in both releases.
 
 Two further checks ran once at 37e9be38's source, on a busy machine. `fedauc simulate mixed-10000 --rounds 20` ended after 133 s without a violation.
-`benchmarks.faults.slow_links` had no election with 1,000 members at 1,000, 100 and 20 Mbit/s. Its slower cases did not finish in time, so they have not run since [handshake pacing](handshake-pacing.md).
+`benchmarks.faults.slow_links` had no election with 1,000 members at 1,000, 100, 20 and 10 Mbit/s. Its remaining cases did not finish in time, so they have not run since [handshake pacing](handshake-pacing.md).
