@@ -1,3 +1,5 @@
+import sys
+
 import msgspec
 import numpy as np
 import pytest
@@ -70,6 +72,26 @@ def test_default_batches_grow_with_the_fraud_row_count(fraud_row_count, fields, 
     update = job.members[0].compute_update(snapshot.broadcast, 1)
     assert 16 * np.array(update.batch_sizes) == pytest.approx(expected_rows, abs=16)
     assert job.engine.create_member_plan(job.plan, 0).row_limits == expected_rows
+
+
+def test_row_limits_are_unaffected_by_another_plan_at_any_point_of_the_call():
+    """The trace function stands for another model's thread, which may run between any two lines."""
+    engine = TrainingEngine()
+    plan, other_plan = (create_plan(8, [(count, 100 * count)] * 10) for count in (10**5, 10**3))
+    expected = TrainingEngine().create_member_plan(plan, 0)
+
+    def interleave_other_plan(frame, event, argument):
+        engine.create_member_plan(other_plan, 0)
+        return interleave_other_plan
+
+    previous_trace = sys.gettrace()
+    sys.settrace(interleave_other_plan)
+    try:
+        member_plan = engine.create_member_plan(plan, 0)
+    finally:
+        sys.settrace(previous_trace)
+    assert member_plan == expected
+    assert msgspec.structs.replace(plan, row_ceilings=[(1, 2), None]).ceiling_totals == (1, 2)
 
 
 def test_row_limits_follow_the_ceilings_and_bound_the_total_memory():

@@ -14,6 +14,7 @@ its roster index. Wherever a value is given per class, fraud (positive) comes fi
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import cached_property
 from typing import Any, NamedTuple, Protocol
 
 import msgspec
@@ -38,7 +39,7 @@ class TrainingError(FedaucError):
     """The round cannot produce a valid version, so the job fails with this message."""
 
 
-class TrainingPlan(msgspec.Struct, frozen=True):
+class TrainingPlan(msgspec.Struct, frozen=True, dict=True):
     """Everything about training that is fixed when a job starts."""
 
     settings: TrainingSettings
@@ -53,6 +54,11 @@ class TrainingPlan(msgspec.Struct, frozen=True):
     optional_inputs: tuple[OptionalInputs, ...] = ()
     feature_inputs: tuple[FeatureInputs, ...] = ()  # Without them, rules read each input alone.
     trained_job_ids: list[int] | None = None  # By member index; see `MemberPlan.trained_job_id`.
+
+    @cached_property  # Summing for each member's plan would take quadratic time.
+    def ceiling_totals(self) -> tuple[int, int]:
+        enrolled = list(filter(None, self.row_ceilings))
+        return sum(pair[0] for pair in enrolled), sum(pair[1] for pair in enrolled)
 
 
 class MemberPlan(msgspec.Struct, frozen=True):
