@@ -96,6 +96,10 @@ done
 wait_for_members "$new"
 echo "== The unchanged job file"
 $new job submit job.toml 2>&1 | tail -n 4
+for directory in consortium/members/*; do
+    # A member that has never joined a job has pinned nothing.
+    [ ! -e "$directory/consent.toml" ] || $new allow "$directory" --column transaction_id >/dev/null
+done
 printf 'holdout = "data/holdout.parquet"\nid_column = "transaction_id"\nwarm_start_version = "latest"\n' >job.toml
 for _ in 1 2; do
     echo "== A default job with id_column"

@@ -34,7 +34,8 @@ from the file that has it. Only the choice among copies of one label uses the or
 
 IDs never leave the member, but the counts depend on them, and so does the report filter. A job could name any column as
 `id_column` and learn its number of values, or test guesses of them. Requiring consent as for a feature would make every
-member decline the first job that adds the key. So the first `id_column` is pinned, as the first label is.
+member decline the first job that adds the key. So release 0.5.0 pinned the first `id_column` of any job. That left the risk
+open at every member whose first job had none, and it now [needs consent](../bugs/member/key-columns-without-consent.md).
 
 ## A wrong first version
 

@@ -4,14 +4,17 @@ import asyncio
 import os
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedauc.api import extend_consent
 from fedauc.data.errors import DataError
+from fedauc.data.features.split import SplitRule
 from fedauc.deployment.config import ReplicaAddress, load_member_config
 from fedauc.deployment.provisioning import create_deployment, enroll_members
 from fedauc.member import member as member_module
-from fedauc.member.consent import CONSENT_FILE, ConsentError, load_consent
+from fedauc.member.consent import CONSENT_FILE, Consent, ConsentError, load_consent, save_consent
 from fedauc.protocol.compressed_spec import InvalidSpecError
 from fedauc.protocol.member_messages import (
     Assignment,
@@ -67,6 +70,65 @@ def test_removed_label_leaves_only_the_other_labels(bank):
     path.write_text(path.read_text().replace('label = "label"\n', ""))
     labels = "is_pep", "chargeback", "label", "is_pep"
     assert [is_accepted(bank, label) for label in labels] == [False, True, False, False]
+
+
+KEY_ROLES = "id_column", "split_column", "time_column", "rule_id_column"
+
+
+def name_key_column(spec, role, column):
+    if role == "id_column":
+        return replace(spec, id_column=column)
+    rule = replace(SplitRule((), None, 0.75), **{role.removeprefix("rule_"): column})
+    return replace(spec, member_rule=rule)
+
+
+@pytest.fixture
+def keyed_bank(tmp_path):
+    def add_keys(columns):
+        dates = np.datetime64("1980-01-01") + np.arange(len(columns["label"]))
+        return dict.fromkeys(["birth_date", "booking_date"], dates.astype(str))
+
+    return WindowBank(tmp_path, day_count=1, change=add_keys)
+
+
+@pytest.mark.parametrize("first_role", [None, "file", *KEY_ROLES])
+@pytest.mark.parametrize("role", KEY_ROLES)
+def test_key_column_needs_consent_in_every_role(keyed_bank, first_role, role):
+    bank, spec = keyed_bank, keyed_bank.spec
+    if first_role == "file":
+        save_consent(bank.directory, Consent(label="label", columns=spec.column_names))
+    else:
+        bank.spec = name_key_column(spec, first_role, "booking_date") if first_role else spec
+        assert is_accepted(bank) and is_accepted(bank)
+    bank.spec = name_key_column(spec, role, "birth_date")
+    assert not is_accepted(bank)
+    extend_consent(bank.directory, columns=["birth_date"])
+    assert is_accepted(bank) and "birth_date" in bank.checked.columns
+    assert load_consent(bank.directory).id_column != "birth_date"
+
+
+@pytest.mark.parametrize("role", KEY_ROLES)
+def test_withdrawn_key_column_is_not_read_again(keyed_bank, role):
+    bank, spec = keyed_bank, keyed_bank.spec
+    bank.spec = name_key_column(spec, role, "birth_date")
+    bank.run_job()
+    save_consent(bank.directory, Consent(label="label", columns=spec.column_names))
+    bank.loader.prepare_partitions()
+    assert not bank.loader._cache.request.list_key_columns()
+    assert not is_accepted(bank)
+    assert "birth_date" not in (bank.directory / CONSENT_FILE).read_text()
+
+
+def test_withheld_column_is_a_new_finding_in_the_first_job_of_each_withdrawal(bank):
+    bank.fit_spec(optional=["risk"])
+    was_withheld = False
+    for is_withheld in np.random.default_rng(0).random(12) < 0.6:
+        columns = [name for name in bank.spec.column_names if name != "risk" or not is_withheld]
+        save_consent(bank.directory, Consent(label="label", columns=columns))
+        bank.run_job()
+        states = [item.is_steady for item in bank.report.findings if item.kind == "consent"]
+        assert states == [was_withheld] * int(is_withheld)
+        was_withheld = is_withheld
 
 
 def test_symlink_stays_in_force_after_a_write(bank):

@@ -528,6 +528,7 @@ def test_reserved_days_give_no_finding(tmp_path, offset_hours):
     assert bank.run_job() == {}
     rule = SplitRule((), None, 0.75, time_column="event_time")
     bank.spec = msgspec.structs.replace(bank.spec, member_rule=rule)
+    extend_consent(bank.directory, columns=["event_time"])
     for day in range(DAY_COUNT, DAY_COUNT + 5):
         assert bank.run_day(set_time(day)) == {} and bank.report.has_new_data
         assert bank.row_count == 0.75 * WINDOW_ROW_COUNT

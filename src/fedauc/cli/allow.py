@@ -33,4 +33,6 @@ def update_consent(
     labels = [unpinned if consent.label is None else consent.label, *consent.other_labels]
     print(escape_text(f"label: {', '.join(filter(None, labels)) or 'none'}"))
     print(escape_text(f"columns: {columns or 'none'}"))
+    if consent.id_column:
+        print(escape_text(f"id_column: {consent.id_column}"))
     print(escape_text(f"allowed findings: {', '.join(consent.allowed_findings) or 'none'}"))

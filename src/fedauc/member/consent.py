@@ -1,5 +1,7 @@
 """consent.toml: the label and the columns that jobs may use, and the findings that are waived.
 
+Invariant: `Consent.check_request` has accepted every column that a job reads, whatever its role.
+
 The member's first job pins what the file does not state yet. After that job, an absent entry allows
 nothing. The file is read before each attempt to join a job, so an edit needs no restart.
 """
@@ -14,6 +16,7 @@ import tomli_w
 
 from fedauc.arguments import list_names
 from fedauc.data.features.spec import TEMPORARY_REASONS, FeatureSpec, normalize_column_name
+from fedauc.data.partitions.samples import ColumnRequest, create_request
 from fedauc.deployment.config import JobMinimums, MemberConfig, load_member_config
 from fedauc.errors import FedaucError
 from fedauc.files import replace_file
@@ -22,7 +25,6 @@ from fedauc.training.contract.settings import TrainingSettings
 
 CONSENT_FILE = "consent.toml"
 MAX_LISTED_COLUMN_COUNT = 5
-# A column that a job ignores for one of these reasons may be a feature tomorrow, so it is pinned.
 WAIVABLE_KINDS = (
     *("scale", "distribution", "missing_values", "unknown_values", "zero_values", "flag_spelling"),
     *("label_rate", "label_excess", "label_spelling", "unchanged", "volume", "copies"),
@@ -38,64 +40,73 @@ class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     label: str | None = None  # None until the first job, and empty if it was withdrawn.
     other_labels: list[str] = []
     columns: list[str] | None = None
-    # None until a job names one. Counts depend on its values, so a job cannot name just any column.
-    id_column: str | None = None
+    id_column: str | None = None  # Allowed as a key of the rows, and not as a feature.
     allowed_findings: list[str] = []  # Each is `kind` or `kind:column`.
 
     def check_job(self, label: str, spec: FeatureSpec) -> list[str]:
         """Return the optional columns that the member must withhold from the job."""
-        if not self.allows_label(label):
+        request = self.check_request(create_request(label, spec), spec.optional_columns)
+        return list(request.withheld_columns)
+
+    def check_request(
+        self, request: ColumnRequest, optional_columns: Iterable[str]
+    ) -> ColumnRequest:
+        """Return `request` with its `optional_columns` withheld unless they have consent."""
+        if not self.allows_label(request.label):
             pinned = repr(self.label) if self.label else f"none in its {CONSENT_FILE}"
             raise ConsentError(
-                f"no consent to the label {label!r}; this member pinned {pinned}, and its "
+                f"no consent to the label {request.label!r}; this member pinned {pinned}, and its "
                 "owner can add another with `fedauc allow --label`"
             )
-        if not self.allows_id_column(spec.id_column):
+        # The row counts and the report filter depend on a key's values.
+        if keys := self._list_refused_keys(request):
+            role = "id_column" if keys[0] == request.id_column else "the split's key column"
             raise ConsentError(
-                f"no consent to id_column {spec.id_column!r}; this member pinned "
-                f"{self.id_column!r}, and its owner can add another with `fedauc allow --column`"
+                f"no consent to {role} {keys[0]!r}; the member's owner can add it with "
+                "`fedauc allow --column`"
             )
-        columns = self.list_refused_columns(spec.column_names + _list_key_columns(spec))
-        if required := _exclude_names(columns, spec.optional_columns):
+        columns = self.list_refused_columns(request.columns or ())
+        if required := _exclude_names(columns, optional_columns):
             raise ConsentError(
                 f"no consent to {len(required)} of the job's columns "
                 f"({', '.join(map(repr, required[:MAX_LISTED_COLUMN_COUNT]))}); the member's owner "
                 "can run `fedauc allow --column`, or the job can list them in features.optional"
             )
-        return columns
+        return msgspec.structs.replace(request, withheld_columns=tuple(columns))
 
     def allows_label(self, label: str) -> bool:
         return self.label is None or not _exclude_names([label], [self.label, *self.other_labels])
 
-    def allows_id_column(self, name: str | None) -> bool:
-        if name is None or self.id_column is None:
-            return True
-        return not _exclude_names([name], [self.id_column, *(self.columns or ())])
-
     def list_refused_columns(self, columns: Iterable[str]) -> list[str]:
         return [] if self.columns is None else _exclude_names(columns, self.columns)
 
+    def _list_refused_keys(self, request: ColumnRequest) -> list[str]:
+        keys = request.list_key_columns()
+        if self.columns is None:  # Only an `id_column` that the owner has written restricts a key.
+            keys = [request.id_column] if request.id_column and self.id_column else []
+        return _exclude_names(keys, filter(None, [self.id_column, *(self.columns or ())]))
+
     def pin_job(self, label: str, spec: FeatureSpec) -> "Consent":
+        # A column that is ignored for one of these reasons may be a feature tomorrow.
         unused_columns = [
             name for name, reason in spec.ignored_columns.items() if reason in TEMPORARY_REASONS
         ]
-        columns = spec.column_names + _list_key_columns(spec) + unused_columns
+        keys = _exclude_names(
+            create_request(label, spec).list_key_columns(), [spec.id_column or ""]
+        )
+        columns = spec.column_names + keys + unused_columns
         return self.fill_pins(Consent(label=label, columns=columns, id_column=spec.id_column))
 
     def fill_pins(self, pins: "Consent") -> "Consent":
-        names = [name for name in ("label", "columns", "id_column") if getattr(self, name) is None]
+        """`id_column` is pinned only with `columns`, so that no later job can add or restore it."""
+        pinnable = ["label", "columns", "id_column"] if self.columns is None else ["label"]
+        names = [name for name in pinnable if getattr(self, name) is None]
         fields = {name: getattr(pins, name) for name in ("format_version", *names)}
         return msgspec.structs.replace(self, **fields)
 
     def allows_finding(self, kind: str, column: str) -> bool:
         names = [kind, f"{kind}:{column}"]
         return _exclude_names(names, self.allowed_findings) != names
-
-
-def _list_key_columns(spec: FeatureSpec) -> list[str]:
-    """The row counts depend on the values of a `split_column` by which members reserve rows."""
-    column = spec.member_rule and spec.member_rule.split_column
-    return _exclude_names([column], [*spec.column_names, spec.id_column or ""]) if column else []
 
 
 def check_job_settings(settings: TrainingSettings, config: MemberConfig) -> None:

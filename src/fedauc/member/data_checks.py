@@ -62,6 +62,7 @@ def check_partitions(
         *check_labels(partitions, spec, row_ceilings),
         *check_columns(filled, spec, row_limits),
         *check_flags(partitions, spec),
+        *map(_create_consent_finding, consent.list_refused_columns(spec.optional_columns)),
     ]
     faulty = {
         partition
@@ -112,6 +113,11 @@ def check_partitions(
             findings.append(PartitionFinding(message))
     reported = [_create_local_finding(item, consent, levels, len(entries)) for item in findings]
     return CheckResult(used, reported, job, has_new_data)
+
+
+def _create_consent_finding(column: str) -> PartitionFinding:
+    text = f"no consent to the optional column {column!r:.200}, so it is withheld"
+    return PartitionFinding(DataFinding(kind="consent", column=column, text=text), level=1)
 
 
 def _create_local_finding(

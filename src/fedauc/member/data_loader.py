@@ -168,8 +168,8 @@ class DataLoader:
         min_limit = MIN_SAMPLE_FACTOR * min(self._config.min_class_rows, MAX_BATCH_ROWS)
         row_limits = max(row_limits[0], min_limit), max(row_limits[1], min_limit)
         consent = self._load_consent()
-        withheld_columns = consent.check_job(label, spec)
-        request = replace(create_request(label, spec, withheld_columns), csv=self._config.csv)
+        request = replace(create_request(label, spec), csv=self._config.csv)
+        request = consent.check_request(request, spec.optional_columns)
         pinned_label = normalize_column_name(consent.label or label)
         history = self._history.select_earlier_jobs(job_id, attempt_id, pinned_label)
         job = JobRecord(job_id=job_id, attempt_id=attempt_id, label=normalize_column_name(label))
@@ -199,13 +199,14 @@ class DataLoader:
             raise create_empty_source_error(self.source)
         if errors and not result.job.row_count:
             raise errors[0]
-        findings = result.findings + self._list_source_findings(history, files, errors, request)
+        findings = result.findings + self._list_source_findings(history, files, errors)
         findings += _list_sharing_findings(rows, counts[0], row_limits[0], spec)
         findings.sort(key=lambda item: (not item.message.is_fault, item.message.is_steady))
         job = replace(result.job, skipped_file_count=len(files.skipped_paths))
         filtered = counts[0] - rows.row_counts[0], counts[1] - rows.row_counts[1]
         rows = remove_copies(rows, self._config.min_class_rows)
-        columns = [name for name in spec.column_names if name not in withheld_columns]
+        columns = [name for name in spec.column_names if name not in request.withheld_columns]
+        columns += request.list_key_columns()
         counts = rows.row_counts[0] + filtered[0], rows.row_counts[1] + filtered[1]
         return CheckedRows(
             *(rows, counts, job, findings, columns, consent.pin_job(label, spec)),
@@ -293,11 +294,7 @@ class DataLoader:
                 cache.errors[error.path] = error.with_traceback(None)
 
     def _list_source_findings(
-        self,
-        history: DataHistory,
-        files: SourceFiles,
-        errors: list[DataError],
-        request: ColumnRequest,
+        self, history: DataHistory, files: SourceFiles, errors: list[DataError]
     ) -> list[LocalFinding]:
         earlier_jobs, findings = history.jobs, []
         if errors:
@@ -306,10 +303,6 @@ class DataLoader:
             text = (text + self.summarize_error(errors[0]))[:MAX_FINDING_LENGTH]
             message = DataFinding(kind="unreadable", text=text, is_fault=True)
             findings.append(LocalFinding(message, str(errors[0])))
-        for column in request.withheld_columns:
-            text = f"no consent to the optional column {column!r:.200}, so it is withheld"
-            message = DataFinding(kind="consent", column=column, text=text, is_steady=True)
-            findings.append(LocalFinding(message))
         if count := len(files.skipped_paths):
             is_steady = bool(earlier_jobs) and count <= earlier_jobs[-1].skipped_file_count
             text = f"files skipped for their format or subdirectory: {count}"
@@ -320,15 +313,10 @@ class DataLoader:
     def _predict_job(self) -> JobRequest:
         """Return the last job as far as today's consent allows it, or else a guess."""
         consent, job, csv = self._load_consent(), self._last_job, self._config.csv
-        if (
-            job
-            and consent.allows_label(job.request.label)
-            and consent.allows_id_column(job.request.id_column)
-        ):
-            withheld_columns = tuple(consent.list_refused_columns(job.request.columns or ()))
-            return replace(
-                job, request=replace(job.request, withheld_columns=withheld_columns, csv=csv)
-            )
+        if job:
+            with suppress(ConsentError):
+                request = consent.check_request(job.request, job.request.columns or ())
+                return replace(job, request=replace(request, csv=csv))
         columns = None if consent.columns is None else tuple(consent.columns)
         return JobRequest(
             ColumnRequest(consent.label or JobSpec().label, columns=columns, csv=csv), None

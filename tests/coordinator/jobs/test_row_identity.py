@@ -11,6 +11,7 @@ from msgspec.structs import astuple
 
 from fedauc.api import FedaucError, JobSpec, compare_models, evaluate_model
 from fedauc.client.operator.async_cluster import AsyncCluster
+from fedauc.member.consent import CONSENT_FILE, extend_consent
 from fedauc.rounds.state.records import VersionCommitted, decode_record
 from testing.card_tables import ID_COLUMN
 from testing.split_tables import FIRST_DAY, renumber_rows, scale_columns, set_column, write_table
@@ -40,6 +41,8 @@ def test_latest_starts_warm_only_if_the_table_is_unchanged_or_its_identity_holds
         with pytest.raises(FedaucError, match=cause):
             run_job(changed, warm_start_version=2)
         assert run_job(changed) == (False, f"started cold: {cause}")
+        for path in tmp_path.rglob(CONSENT_FILE):
+            extend_consent(path.parent, columns=[ID_COLUMN])
         assert run_job(table, id_column=ID_COLUMN) == (
             False,
             "started cold: version 3 has no id_column",
@@ -101,6 +104,8 @@ def test_table_that_is_sampled_anew_from_the_members_starts_warm_only_with_reser
         assert run_job()[0].job.promotion.has_member_rows
         (finding,) = (item for item in run_job()[0].table_findings if item.kind == "cold_start")
         assert finding.text.endswith("set has_member_rows = true")
+        for consent_path in tmp_path.rglob(CONSENT_FILE):
+            extend_consent(consent_path.parent, columns=["event_time"])
         assert run_job(has_member_rows=True)[0].job.parent_version is None
         report, sample = run_job(has_member_rows=True)
         assert report.job.parent_version == 3 and not report.job.promotion.has_member_rows

@@ -69,6 +69,11 @@ class ColumnRequest(msgspec.Struct, frozen=True):
     csv: CsvSettings = UNDECLARED
     member_rule: SplitRule | None = None
 
+    def list_key_columns(self) -> list[str]:
+        """Return every column that is read besides `label` and `columns`."""
+        names = [self.id_column, self.member_rule.key_column if self.member_rule else None]
+        return exclude_columns(dict.fromkeys(filter(None, names)), self.columns or ())
+
 
 @dataclass(frozen=True, eq=False)
 class Partition:
@@ -200,9 +205,7 @@ def create_request(
 def read_partition(
     file: SourceFile, checksum: str, request: ColumnRequest, plan: SamplePlan, seed: int
 ) -> Partition:
-    label, rule = request.label, request.member_rule
-    key_names = filter(None, [request.id_column, rule.key_column if rule else None])
-    key_columns = exclude_columns(key_names, request.columns or ())
+    label, rule, key_columns = request.label, request.member_rule, request.list_key_columns()
     table = open_table(file, [label, *(request.columns or ()), *key_columns], request.csv)
     keys, columns = table.list_column_keys(), request.columns
     if columns is None:
