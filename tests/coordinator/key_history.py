@@ -72,7 +72,7 @@ class KeyHistory:
 
     def start_leader(self):
         system = self.system
-        arguments = system.coordinator, None, system.log, system.engine, [], None, None
+        arguments = system.coordinator, None, system.log, system.engine, None, None
         self.api = OperatorApi(*arguments, lambda: None)
         peers = SimpleNamespace(handlers={}, peer_ids=[])
         self.port_filter = ControlPortFilter(system.coordinator, peers, lambda: None)

@@ -31,7 +31,7 @@ class RecordingClient(ClusterConnection):
         finish_job(system, range(6))
         self.state = system.coordinator.get_model().state
         self.first_job = system.coordinator.get_model().record_reader.read_job(self.state.jobs[0])
-        arguments = system.coordinator, None, system.log, system.engine, [], None, None
+        arguments = system.coordinator, None, system.log, system.engine, None, None
         self.api = OperatorApi(*arguments, self.advance_state)
 
     def advance_state(self):

@@ -7,10 +7,9 @@ from contextlib import asynccontextmanager
 import pytest
 from msgspec.structs import replace
 
-from fedauc.replication.consensus.node import MAX_ENTRY_BYTES
 from fedauc.replication.contract.filesystem import StorageError
 from fedauc.replication.contract.generation import GenerationError, Voter, create_initial_generation
-from fedauc.replication.contract.interface import GenerationHooks, LogUsageError
+from fedauc.replication.contract.interface import MAX_ENTRY_BYTES, GenerationHooks, LogUsageError
 from fedauc.replication.generations.planning import plan_forced_generation, plan_generation
 from fedauc.replication.service import LogService, bootstrap_log
 from fedauc.replication.storage.offline import open_log_read_only

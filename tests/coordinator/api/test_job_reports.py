@@ -19,7 +19,7 @@ def test_job_without_a_version_names_only_the_overdue_members_and_no_margin():
     for _ in range(2):
         system.run_until_idle(60)
     reports = JobReports(system.coordinator)
-    api = OperatorApi(system.coordinator, reports, system.log, system.engine, [], *[None] * 3)
+    api = OperatorApi(system.coordinator, reports, system.log, system.engine, *[None] * 3)
     status = asyncio.run(api._get_job_status(system.get_status().job))
     assert (status.job.state, status.missing_members) == ("failed", ["bank_5"])
     assert "has no version" in asyncio.run(reports.get_report(None)).margin

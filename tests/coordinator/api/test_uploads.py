@@ -197,7 +197,7 @@ def test_status_waits_while_bytes_arrive(
 
 def test_only_the_submission_requires_a_committed_enrollment():
     system = System(row_counts=[])
-    api = OperatorApi(system.coordinator, None, system.log, system.engine, [], None, None, None)
+    api = OperatorApi(system.coordinator, None, system.log, system.engine, None, None, None)
     request = SubmitJob("request", JobSpec(), FEATURE_SPEC, b"", [])
     assert asyncio.run(api._execute_request(PrepareJob(request), "operator")) is None
     with pytest.raises(SubmissionError, match="no member is enrolled"):
@@ -208,7 +208,7 @@ def test_submission_that_another_model_overtakes_keeps_its_initial_snapshot():
     system = System()
     engine, request = Mock(wraps=system.engine), system.create_request(rounds=2)
     request = replace(request, read_index=system.log.commit_index)
-    api = OperatorApi(system.coordinator, None, system.log, engine, [], None, None, None)
+    api = OperatorApi(system.coordinator, None, system.log, engine, None, None, None)
     api.leader_log.wait_until = AsyncMock()
     api.leader_log.commit_change = AsyncMock(
         side_effect=StaleRequestError("another job has started")

@@ -56,3 +56,9 @@ def test_checkpoint_of_release_0_3_0_is_ignored(tmp_path):
     body = msgspec.msgpack.encode({"applied_index": 7})
     (tmp_path / "checkpoint").write_bytes(b"fedauc checkpoint 3\n" + compute_digest(body) + body)
     assert load_checkpoint(tmp_path / "checkpoint") is None
+
+
+def test_checkpoint_that_cannot_be_decoded_is_ignored(tmp_path, caplog):
+    save_checkpoint(tmp_path / "checkpoint", ClusterState(applied_index="latest"))
+    assert load_checkpoint(tmp_path / "checkpoint") is None
+    assert "cannot be decoded" in caplog.text

@@ -1,6 +1,5 @@
 """A replica runs a job's PyTorch module only if it lists it, and in the job's revision."""
 
-import asyncio
 from functools import partial
 from unittest.mock import Mock
 
@@ -8,14 +7,15 @@ import numpy as np
 import pytest
 from msgspec.structs import asdict
 
-from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.allowed_modules import restrict_modules
+from fedauc.algorithms.factory import add_module_signature, create_model
 from fedauc.algorithms.model import ModelError, ModelSettings
 from fedauc.client.jobs.submission import resolve_warm_start
 from fedauc.client.model_file import TrainedModel, load_model, save_model
-from fedauc.coordinator.workers.worker import Worker
-from fedauc.deployment.config import ReplicaConfig
+from fedauc.coordinator.workers import worker
+from fedauc.deployment.config import ReplicaConfig, WorkerHostConfig
 from fedauc.protocol.job import JobSpec
-from fedauc.rounds.state.records import JobStarted
+from fedauc.rounds.state.records import JobAborted, JobStarted, encode_record
 from tests.client import torch_network
 from tests.client.torch_network import MODULE, Network
 from tests.rounds import harness
@@ -30,20 +30,32 @@ def system(monkeypatch):
     return system
 
 
+@pytest.mark.parametrize("is_queued", [False, True])
 @pytest.mark.parametrize("allowed_modules", [[], ["other:factory"], [MODULE]])
-def test_new_leader_runs_only_a_listed_module(system, monkeypatch, allowed_modules):
-    async def create_engine():
-        return Worker(
-            Mock(spec=ReplicaConfig, allowed_modules=allowed_modules)
-        )._state_machine._engine
-
+def test_new_leader_runs_only_a_listed_module(system, monkeypatch, allowed_modules, is_queued):
+    if is_queued:
+        system.queue_job(rounds=3)
+        system.log.propose_entry(encode_record(JobAborted(1, "cancelled", "")))
+        system.log.commit_entries()
+    add_module_signature.cache_clear()
     monkeypatch.setattr(torch_network, "create_network", factory := Mock(wraps=Network))
-    system.engine = asyncio.run(create_engine())
-    system.restart()
-    job = system.coordinator.get_model().state.jobs[-1]
+    with restrict_modules(allowed_modules):
+        system.restart()
+    job = system.coordinator.state.get_job(1 + is_queued)
     expected = (True, "running") if MODULE in allowed_modules else (False, "failed")
     assert (factory.called, job.state) == expected
     assert ("allowed_modules" in repr(job)) == (job.state == "failed")
+
+
+@pytest.mark.parametrize("config_type", [ReplicaConfig, WorkerHostConfig])
+def test_worker_process_is_restricted_to_its_replicas_modules(monkeypatch, config_type):
+    def run_service(coroutine):
+        coroutine.close()
+        create_model(ModelSettings(module=MODULE), 2)
+
+    monkeypatch.setattr(worker, "run_service", run_service)
+    with pytest.raises(ModelError, match="allowed_modules"):
+        worker.run_worker(Mock(spec=config_type, allowed_modules=["other:factory"]), None, None, 0)
 
 
 def test_version_and_plan_keep_their_function_in_another_revision(system, monkeypatch, tmp_path):

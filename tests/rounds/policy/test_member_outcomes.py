@@ -12,7 +12,7 @@ from fedauc.protocol.data_report import (
     DataReport,
 )
 from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES
-from fedauc.replication.consensus.node import MAX_ENTRY_BYTES
+from fedauc.replication.contract.interface import MAX_ENTRY_BYTES
 from fedauc.rounds.leader.report_collector import MAX_DELAY_SECONDS, MAX_RECORDED_MESSAGES
 from fedauc.rounds.policy.member_outcomes import MemberOutcomes
 from fedauc.rounds.state.compatibility import Validation

@@ -76,7 +76,6 @@ class OperatorApi:
         reports: JobReports,
         log: ReplicatedLog,
         engine: Engine,
-        allowed_modules: list[str],
         get_status: Callable[[], api.ReplicaStatus],
         get_summary: Callable[[str, int], api.VersionSummary],
         schedule_advance: Callable[[], None],
@@ -90,7 +89,7 @@ class OperatorApi:
         self._get_status = get_status
         self._get_summary = get_summary
         self.leader_log = LeaderLog(coordinator, log, schedule_advance)
-        self._submissions = Submissions(coordinator, self.leader_log, engine, allowed_modules)
+        self._submissions = Submissions(coordinator, self.leader_log, engine)
         self._tasks: dict[asyncio.Task[None], tuple[Connection, type]] = {}  # The request's type.
 
     def handle_message(self, connection: Connection, data: bytes) -> None:

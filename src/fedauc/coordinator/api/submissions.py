@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from fedauc.algorithms.allowed_modules import require_allowed_module
 from fedauc.coordinator.api.leader_log import LeaderLog
 from fedauc.coordinator.api.staged_jobs import StagedJobs
 from fedauc.pki.identity import Identity
@@ -20,6 +21,7 @@ from fedauc.rounds.leader.submission import (
     create_queue_record,
     find_attempted_job,
     find_submitted_job,
+    get_parent_version,
     read_snapshot_inputs,
     require_members,
 )
@@ -46,14 +48,13 @@ class Submissions:
         coordinator: Coordinator,
         leader_log: LeaderLog,
         engine: Engine,
-        allowed_modules: list[str],
     ) -> None:
         self._coordinator, self._state, self._leader_log = (
             coordinator,
             coordinator.state,
             leader_log,
         )
-        self._engine, self._allowed_modules = engine, allowed_modules
+        self._engine = engine
         self._models: defaultdict[str, _ModelSubmissions] = defaultdict(_ModelSubmissions)
 
     async def store_chunk(self, model: ModelState, data: bytes, operator: Identity) -> None:
@@ -89,7 +90,7 @@ class Submissions:
         if preparation := self.prepare_job(request):
             await asyncio.wait([preparation])
             if not preparation.cancelled():
-                preparation.result()
+                self._take_snapshot(preparation, model)
         staged_job = self._models[model.name].staged_jobs.add_job(staging, model, operator)
         return api.Submission(None, staged_job=staged_job)
 
@@ -140,10 +141,11 @@ class Submissions:
                 await asyncio.wait([preparation])
                 continue  # The state may have changed meanwhile.
             job_id = state.next_job_id
+            snapshot = self._take_snapshot(preparation, model) if preparation else None
             await self._leader_log.commit_change(
                 request,
-                create_job_record(request, job_id, model, preparation.result(), time.time())
-                if preparation
+                create_job_record(request, job_id, model, snapshot, time.time())
+                if snapshot
                 else create_queue_record(request, job_id, model, time.time()),
                 operator,
             )
@@ -166,12 +168,16 @@ class Submissions:
         return self._state.get_job(job_id)
 
     def _check_submission(self, request: api.SubmitJob, model: ModelState) -> None:
-        module = request.spec.model.module
-        if module and module not in self._allowed_modules:
-            raise SubmissionError(
-                f"model.module={module!r} is not in the replica's allowed_modules"
-            )
+        """Refuse at once what would otherwise fail the job when it leaves the queue."""
+        require_allowed_module(request.spec.model.module)
+        get_parent_version(request.spec)
         require_members(model)
+
+    def _take_snapshot(self, preparation: asyncio.Task[Snapshot], model: ModelState) -> Snapshot:
+        """An error is raised only once, because its cause may pass, as damage to the log does."""
+        if preparation.exception():
+            self._models[model.name].preparation = None
+        return preparation.result()
 
     def _prepare_snapshot(
         self, request: api.SubmitJob, state: ModelState

@@ -42,4 +42,8 @@ def load_checkpoint(path: Path) -> ClusterState | None:
     body = data[len(_HEADER) + _DIGEST_BYTES :]
     if not data.startswith(_HEADER + compute_digest(body)):
         return None
-    return decode_state(body)
+    try:
+        return decode_state(body)
+    except msgspec.DecodeError as error:
+        logger.warning("replaying the log, because %s cannot be decoded: %s", path, error)
+        return None

@@ -12,6 +12,7 @@ import time
 
 import msgspec
 
+from fedauc.algorithms.allowed_modules import restrict_modules
 from fedauc.coordinator.monitoring.contact_messages import Contact, DeliverRenewals
 from fedauc.coordinator.monitoring.health import RECENT_INTERVALS, MemberBits, pack_bits
 from fedauc.coordinator.workers.channel import Channel
@@ -68,12 +69,11 @@ class Worker:
     def __init__(self, config: ServerConfig, generation: Generation | None = None) -> None:
         self._config, self._generation = config, generation
         self._channel = Channel(self._handle_frames, on_close=lambda: os._exit(0))
-        modules = config.allowed_modules if isinstance(config, ReplicaConfig) else []
         self._tasks = WorkerTasks(
             self._send_message, lambda name: self._state_machine.get_model(name)
         )
         self._state_machine = WorkerStateMachine(
-            TrainingEngine(modules), self._send_message, start_task=self._tasks.start_task
+            TrainingEngine(), self._send_message, start_task=self._tasks.start_task
         )
         self._loop = asyncio.get_running_loop()
         self._connections: dict[Connection, str] = {}  # With each member's name.
@@ -226,4 +226,5 @@ def run_worker(
             report_exception(error)  # Closing the event loop closes the channel, which exits.
             raise
 
-    run_service(main())
+    with restrict_modules(config.allowed_modules if isinstance(config, ReplicaConfig) else []):
+        run_service(main())

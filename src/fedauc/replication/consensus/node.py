@@ -25,11 +25,10 @@ from fedauc.replication.consensus.repair import Repair
 from fedauc.replication.consensus.state import INCOMPLETE_LOG, Contact, ReplicaState
 from fedauc.replication.consensus.status import describe_unavailability
 from fedauc.replication.contract.generation import Generation
-from fedauc.replication.contract.interface import LogStatus, LogUsageError, Role
+from fedauc.replication.contract.interface import MAX_ENTRY_BYTES, LogStatus, LogUsageError, Role
 from fedauc.replication.storage.generation_entries import get_application_data
 from fedauc.replication.storage.store import LogStore
 
-MAX_ENTRY_BYTES = 14 << 20
 _IDLE_SECONDS = 0.5  # After this time without a new entry, the commit index is stored.
 _IDLE_WRITE_COUNT = 4  # A slow disk waits this many write times, as that write may delay an entry.
 _QUORUM_TIMEOUT_COUNT = 2

@@ -11,6 +11,7 @@ from fedauc.replication.contract.generation import Generation, Voter
 from fedauc.replication.contract.records import GenerationStart, Position
 
 HEARTBEATS_PER_TIMEOUT = 4
+MAX_ENTRY_BYTES = 14 << 20
 
 Role = Literal["sealed", "learner", "recovering", "follower", "candidate", "leader"]
 DirectoryRole = Literal["sealed", "learner", "voter"]

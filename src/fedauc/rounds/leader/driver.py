@@ -30,6 +30,8 @@ from fedauc.training.contract.interface import OpenedSum, ScreeningPlan, Snapsho
 
 logger = logging.getLogger(__name__)
 
+MAX_FAILURE_LENGTH = 16_384  # An error can quote a job's settings, and its record must always fit.
+
 Result = TypeVar("Result")
 Steps = Generator[float, None, Result]
 
@@ -99,4 +101,4 @@ def describe_job_failure(job_id: int, error: Exception) -> str:
     """Every leader would meet the same `error`, so it ends the job and not the replica."""
     if not isinstance(error, FedaucError):
         logger.error("job %d failed", job_id, exc_info=error)
-    return describe_error(error)
+    return describe_error(error)[:MAX_FAILURE_LENGTH]

@@ -13,14 +13,13 @@ from fedauc.errors import FedaucError
 from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import AnnounceJob, Job, SubmitJob
-from fedauc.replication.contract.interface import EntryUnavailableError
-from fedauc.rounds.leader.driver import Steps, describe_job_failure, run_task
+from fedauc.rounds.leader.driver import Steps, run_task
 from fedauc.rounds.leader.evaluation_submission import start_evaluation
 from fedauc.rounds.messages import worker_messages
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.state.model_state import ModelState
 from fedauc.rounds.state.record_reader import RecordReader
-from fedauc.rounds.state.records import JobAborted, JobQueued, JobStarted, Record
+from fedauc.rounds.state.records import JobQueued, JobStarted, Record
 from fedauc.training.contract.imputation import list_optional_inputs
 from fedauc.training.contract.interface import Engine, Snapshot, TrainingPlan
 from fedauc.trees.columns import list_feature_inputs
@@ -73,6 +72,12 @@ def require_members(state: ModelState) -> None:
         )
 
 
+def get_parent_version(spec: JobSpec) -> int | None:
+    if spec.warm_start_version == "latest":
+        raise SubmissionError('the client must resolve warm_start_version="latest" to a version')
+    return spec.warm_start_version
+
+
 def create_announcement(
     request: AnnounceJob, job_id: int, state: ModelState
 ) -> worker_messages.JobAnnouncement:
@@ -120,8 +125,8 @@ def read_snapshot_inputs(
 ) -> Callable[[], Snapshot]:
     """Return the computation of the initial snapshot, which may run in another thread."""
     spec, plan = request.spec, create_plan(request, state, request.probe_rows)
-    assert spec.warm_start_version != "latest", "the client resolves warm_start_version"
-    parent = reader.read_model(spec.warm_start_version) if spec.warm_start_version else None
+    parent_version = get_parent_version(spec)
+    parent = reader.read_model(parent_version) if parent_version else None
     if parent and parent.model_settings != spec.model:
         raise SubmissionError(f"warm_start_version={parent.version} has another [model] table")
     chunks = [
@@ -200,22 +205,15 @@ class QueuedStart:
         self.job_id = job.job_id
         self.record: Record | None = None
         self._environment, self._state, self._reader = environment, state, reader
-        self._steps = self._compute_record(reader.read_queued_job(job))
+        self._steps = self._compute_record(job)
 
     def advance_state(self) -> float:
         """Return when to call this next at the latest, or once a task has finished."""
-        try:
-            return next(self._steps, math.inf)
-        except EntryUnavailableError:
-            raise
-        except Exception as error:
-            self.record = JobAborted(
-                self.job_id, "failed", describe_job_failure(self.job_id, error)
-            )
-            return math.inf
+        return next(self._steps, math.inf)
 
-    def _compute_record(self, queued: JobQueued) -> Steps[None]:
+    def _compute_record(self, job: Job) -> Steps[None]:
         environment, state, reader = self._environment, self._state, self._reader
+        queued = reader.read_queued_job(job)
         require_members(state)
         if queued.evaluation:
             self.record = start_evaluation(queued, state, reader, environment.get_wall_time())

@@ -8,6 +8,7 @@ import itertools
 import logging
 import math
 from collections.abc import Callable, Iterator
+from typing import cast
 
 from msgspec import UNSET, UnsetType
 
@@ -15,7 +16,11 @@ from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.audit import Author
 from fedauc.protocol.member_messages import WorkerHost
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
-from fedauc.replication.contract.interface import EntryUnavailableError, ReplicatedLog
+from fedauc.replication.contract.interface import (
+    MAX_ENTRY_BYTES,
+    EntryUnavailableError,
+    ReplicatedLog,
+)
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.messages.role_messages import HelperResult, RoleMessage, RoleRequest
 from fedauc.rounds.messages.worker_messages import (
@@ -34,8 +39,10 @@ from fedauc.rounds.state.records import (
     AllowlistRecord,
     DecodedRecord,
     JobAborted,
+    JobDescription,
     MembersEnrolled,
     Record,
+    RecordError,
     VersionCommitted,
     compute_digest,
     decode_record,
@@ -112,8 +119,18 @@ class Coordinator:
         return any(map(is_change_record, self.list_proposals()))
 
     def propose_record(self, record: Record) -> int:
-        """Return the record's log index. It is committed once applied in the same serving term."""
+        """Return the record's log index. It is committed once applied in the same serving term.
+
+        Raises `RecordError`, and appends nothing, unless the record fits an entry and decodes.
+        """
         entry = encode_record(record)
+        if len(entry) > MAX_ENTRY_BYTES:
+            hint = "; use fewer features, listed values or parameters"
+            raise RecordError(
+                f"a {type(record).__name__} record of {len(entry)} bytes exceeds the limit of a "
+                f"log entry, {MAX_ENTRY_BYTES}" + hint * isinstance(record, JobDescription)
+            )
+        record = cast(Record, decode_record(entry))  # The leader applies what its followers do.
         index = self._log.propose_entry(entry)
         self._proposals[index] = record, entry
         if isinstance(record, AllowlistRecord):

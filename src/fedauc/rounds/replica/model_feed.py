@@ -194,7 +194,7 @@ class ModelFeed:
             job.name,
             record.spec.label,
             msgspec.structs.replace(record.feature_spec, split=None),  # Members receive it.
-            record.plan,
+            msgspec.structs.replace(record.plan, probe_rows=b""),  # A host gets no held-out row.
             record.members,
         )
         environment.send(list(workers), message)

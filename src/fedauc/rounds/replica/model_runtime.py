@@ -3,10 +3,14 @@
 Runtimes share only the log and the workers, so no job waits for a job of another model. A runtime
 starts or restarts its rounds only after every entry that was in the log when they stopped has been
 applied, so a round never depends on an uncommitted record.
+
+An error in a job's work ends that job with its reason, and never the replica: the next leader
+would meet the same error.
 """
 
 import math
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Literal, Protocol
 
 from msgspec import UNSET, UnsetType
@@ -17,7 +21,7 @@ from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
 from fedauc.replication.contract.interface import EntryUnavailableError, ReplicatedLog
-from fedauc.rounds.leader.driver import describe_job_failure
+from fedauc.rounds.leader.driver import MAX_FAILURE_LENGTH, describe_job_failure
 from fedauc.rounds.leader.epoch_leader import EpochLeader
 from fedauc.rounds.leader.epochs import Epochs
 from fedauc.rounds.leader.evaluation_leader import EvaluationLeader, Refinement
@@ -125,6 +129,7 @@ class ModelRuntime:
         job = self.state.get_running_job()
         if job and job.job_id == job_id and not self.has_pending_abort():
             missing_members = self.get_job_status(job).missing_members
+            reason = reason[:MAX_FAILURE_LENGTH]
             self._abort = JobAborted(job_id, state, reason, missing_members, author=author)
             self.stop_rounds()
 
@@ -144,7 +149,8 @@ class ModelRuntime:
             case Failure():
                 self.abort_job(message.job_id, "failed", message.reason)
             case _ if self._leader:
-                self._leader.handle_message(worker_index, message)
+                with self._fail_job_on_error(self._epochs.job_id):
+                    self._leader.handle_message(worker_index, message)
 
     def handle_role_reply(self, peer_id: int, message: RoleReply) -> None:
         if (self._leader or self._is_epoch_unused) and message.epoch_id == self._epochs.epoch_id:
@@ -152,7 +158,8 @@ class ModelRuntime:
             if isinstance(message, RoleFailure):
                 self.abort_job(self._epochs.job_id, "failed", message.reason)
             elif self._leader and isinstance(message, RoleResult):
-                self._leader.handle_role_result(message)
+                with self._fail_job_on_error(self._epochs.job_id):
+                    self._leader.handle_role_result(message)
 
     def end_term(self) -> None:
         self._abort, self._refinement, self._deadline = None, None, math.inf
@@ -203,11 +210,26 @@ class ModelRuntime:
             self._propose_record(self._abort)
             self.stop_rounds()
         elif is_ready and job:
-            self._run_rounds(job)
+            with self._fail_job_on_error(job.job_id):
+                self._run_rounds(job)
         elif is_ready and next_job:
-            self._start_queued_job(next_job)
+            with self._fail_job_on_error(next_job.job_id):
+                self._start_queued_job(next_job)
         elif self._is_epoch_unused:
             self._epochs.select_helper()  # A failure meanwhile is detected once the job runs.
+
+    @contextmanager
+    def _fail_job_on_error(self, job_id: int) -> Iterator[None]:
+        try:
+            yield
+        except EntryUnavailableError:
+            raise
+        except Exception as error:
+            reason, self._deadline = describe_job_failure(job_id, error), -math.inf
+            if self._start and self._start.job_id == job_id:
+                self._start.record = JobAborted(job_id, "failed", reason)
+            else:
+                self.abort_job(job_id, "failed", reason)
 
     def _close_leader(self) -> None:
         if self._leader:
@@ -264,19 +286,14 @@ class ModelRuntime:
         self._refinement, self._epochs.is_broken = refinement, True
 
     def _run_rounds(self, job: Job) -> None:
-        try:
-            self._leader = self._leader or self._create_leader(job)
-            self._epochs.advance_state()
-            if self._epochs.is_broken:
-                self.stop_rounds()
-                self._deadline = -math.inf
-                return
-            self._leader.advance_state()
-            self._check_deadlines(job)
-        except EntryUnavailableError:
-            raise
-        except Exception as error:
-            self.abort_job(job.job_id, "failed", describe_job_failure(job.job_id, error))
+        self._leader = self._leader or self._create_leader(job)
+        self._epochs.advance_state()
+        if self._epochs.is_broken:
+            self.stop_rounds()
+            self._deadline = -math.inf
+            return
+        self._leader.advance_state()
+        self._check_deadlines(job)
         if self.has_pending_abort() or self._epochs.is_broken:
             self._deadline = -math.inf
 

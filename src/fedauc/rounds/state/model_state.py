@@ -258,6 +258,7 @@ class ModelState(msgspec.Struct):
             self.manual_promotions.append(replace(promotion, log_index=self.applied_index))
 
     def _create_job(self, record: JobDescription) -> Job:
+        parent_version = record.settings["warm_start_version"]  # 0.5.0 could store "latest".
         return Job(
             job_id=record.job_id,
             request_id=record.request_id,
@@ -277,7 +278,7 @@ class ModelState(msgspec.Struct):
             attempt_id=record.attempt_id,
             request_digest=record.request_digest,
             table_digests=record.table_digests,
-            parent_version=record.settings["warm_start_version"],
+            parent_version=parent_version if isinstance(parent_version, int) else None,
             last_index=self.applied_index,
             advanced_at=record.submitted_at,
             round_deadline_seconds=record.settings.get("round_deadline_seconds", 0.0),
