@@ -1,4 +1,5 @@
 import gc
+import os
 import re
 
 import pytest
@@ -35,7 +36,14 @@ def s3_url(tmp_path_factory):
     """An archive URL on a running S3 server, with the format field `prefix`."""
     from testing import s3_server
 
-    if not s3_server.PROGRAM:
+    if not (s3_server.PROGRAM or os.environ.get("CI")):
         pytest.skip("SeaweedFS's `weed` is not on PATH")
     with s3_server.run_s3_server(tmp_path_factory.mktemp("s3")) as url:
         yield url
+
+
+@pytest.fixture
+def quick_s3_retries(monkeypatch):
+    """Keep the number of retries, but shorten the delays between them."""
+    monkeypatch.setattr("fedauc.data.storage.s3_settings.MIN_BACKOFF_MILLISECONDS", 1)
+    monkeypatch.setattr("fedauc.data.storage.s3_settings.MAX_BACKOFF_MILLISECONDS", 2)

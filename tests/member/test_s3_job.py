@@ -10,7 +10,6 @@ from datetime import timedelta
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 
 from fedauc.api import load_model, predict_table
 from fedauc.deployment.applicants import Applicant
@@ -22,7 +21,6 @@ from tests.support import wait_until
 
 
 def test_job_reads_from_s3_and_writes_to_it(s3_url, tmp_path):
-    pytest.importorskip("deltalake")
     with run_cluster(tmp_path) as cluster, ExitStack() as stack:
         outputs = []
 
