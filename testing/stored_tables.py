@@ -59,7 +59,7 @@ class DeltaDirectory(ParquetDirectory):
 
         location = parse_location(self._location)
         write_deltalake(
-            location.name,
+            location.store.format_uri(location.path),
             table.append_column("day", pa.repeat(day, len(table))),
             partition_by="day",
             mode="overwrite",
@@ -75,4 +75,5 @@ class DeltaDirectory(ParquetDirectory):
         from deltalake import DeltaTable
 
         location = parse_location(self._location)
-        return DeltaTable(location.name, storage_options=location.store.get_delta_options())
+        uri = location.store.format_uri(location.path)
+        return DeltaTable(uri, storage_options=location.store.get_delta_options())

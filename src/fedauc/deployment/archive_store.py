@@ -23,7 +23,6 @@ from fedauc.errors import FedaucError
 from fedauc.files import sync_path
 
 IDENTITY_NAME, ENTRY_DIRECTORY = "identity", "entries"
-REQUEST_TIMEOUT = timedelta(seconds=s3_settings.REQUEST_TIMEOUT_SECONDS)
 MAX_ERROR_LENGTH = 400
 
 
@@ -225,17 +224,21 @@ class _S3Backend:
         from obstore.store import S3Store
 
         bucket, key, url_options = s3_settings.parse_s3_url(url)
-        options: dict[str, Any] = url_options | s3_settings.read_credentials()
-        self._store = S3Store(
-            bucket,
-            prefix=unquote(key).strip("/") or None,
-            client_options={"allow_http": True, "timeout": REQUEST_TIMEOUT},
-            retry_config={
+        settings = s3_settings.read_s3_settings(url_options)
+        options: dict[str, Any] = {
+            "config": settings.format_store_options(),
+            "client_options": settings.format_client_options(),
+            "retry_config": {
                 "max_retries": s3_settings.MAX_RETRY_COUNT,
-                "retry_timeout": REQUEST_TIMEOUT,
+                "retry_timeout": timedelta(seconds=s3_settings.REQUEST_TIMEOUT_SECONDS),
+                "backoff": {
+                    "init_backoff": timedelta(milliseconds=s3_settings.MIN_BACKOFF_MILLISECONDS),
+                    "max_backoff": timedelta(milliseconds=s3_settings.MAX_BACKOFF_MILLISECONDS),
+                    "base": 2,
+                },
             },
-            **options,
-        )
+        }
+        self._store = S3Store(bucket, prefix=unquote(key).strip("/") or None, **options)
 
     def create_layout(self) -> None:
         """A prefix needs no creation."""
@@ -243,11 +246,18 @@ class _S3Backend:
     def create_object(self, name: str, content: bytes) -> bool:
         from obstore.exceptions import AlreadyExistsError
 
-        try:
-            self._store.put(name, content, mode="create")
-        except AlreadyExistsError:
-            return False
-        return True
+        def put_object() -> bool:
+            try:
+                self._store.put(name, content, mode="create")
+            except AlreadyExistsError:  # Also for status 409, with which nothing is stored.
+                try:
+                    self._store.head(name)
+                except FileNotFoundError:
+                    raise BlockingIOError(f"the store refuses {name} with status 409") from None
+                return False
+            return True
+
+        return s3_settings.retry_request(put_object, lambda e: isinstance(e, BlockingIOError))
 
     def replace_objects(self, contents: dict[str, bytes]) -> None:
         for name, content in contents.items():

@@ -21,8 +21,8 @@ from fedauc.errors import FedaucError
 from fedauc.files import write_private_file
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import DEFAULT_MODEL, MODEL_NAME_PATTERN, Enrollment, Role
+from fedauc.proxy_variables import find_environment_proxy
 from fedauc.replication.contract.generation import Generation, Voter, create_initial_generation
-from fedauc.transport.proxy_variables import find_environment_proxy
 
 REPLICA_COUNTS = (1, 3, 5)  # Of a new cluster.
 MAX_REPLICA_ID = 9

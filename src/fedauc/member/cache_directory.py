@@ -9,7 +9,7 @@ import os
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -20,6 +20,7 @@ from fedauc.data.batches.batch import Batch, DecimalMark
 from fedauc.data.encoding.distinct_ids import IdSketch
 from fedauc.data.partitions.samples import ColumnRequest, Partition, RowCounts
 from fedauc.data.storage.base import Revision
+from fedauc.deployment.config import MemberConfig
 from fedauc.errors import describe_error
 from fedauc.files import write_private_file
 
@@ -39,6 +40,11 @@ class JobRequest(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
+class FileStamp(NamedTuple):
+    revision: Revision | None
+    is_settled: bool  # If False, only the checksum can show that the file is the same.
+
+
 class _StoredPartition(msgspec.Struct):
     revision: Revision | None = msgspec.field(name="fingerprint")
     checksum: str
@@ -53,6 +59,7 @@ class _StoredPartition(msgspec.Struct):
     priorities: bytes
     id_sketch: tuple[bytes, bytes, int, int] | None
     has_reserved_rows: bool = False
+    is_settled: bool = True
     format_version: Literal[3] = 3  # Also raised when the same file would give another sample.
 
 
@@ -71,7 +78,7 @@ class CacheDirectory:
     def write_job(self, job: JobRequest) -> None:
         self._write_file(_JOB_FILE, job)
 
-    def read_partition(self, path: str) -> tuple[Partition, Revision | None] | None:
+    def read_partition(self, path: str) -> tuple[Partition, FileStamp] | None:
         if (stored := self._read_file(_get_file_name(path), _StoredPartition)) is None:
             return None
         cells = pa.ipc.open_stream(stored.cells).read_next_batch()
@@ -91,14 +98,14 @@ class CacheDirectory:
             sketch,
             stored.has_reserved_rows,
         )
-        return partition, stored.revision
+        return partition, FileStamp(stored.revision, stored.is_settled)
 
-    def write_partition(self, partition: Partition, revision: Revision | None) -> None:
+    def write_partition(self, partition: Partition, stamp: FileStamp) -> None:
         sample, ids, stream = partition.sample, partition.id_sketch, pa.BufferOutputStream()
         with pa.ipc.new_stream(stream, sample.cells.schema) as writer:
             writer.write_batch(sample.cells)
         stored = _StoredPartition(
-            revision,
+            stamp.revision,
             partition.checksum,
             partition.request,
             partition.column_keys,
@@ -111,6 +118,7 @@ class CacheDirectory:
             partition.priorities.tobytes(),
             (ids[0].tobytes(), ids[1].tobytes(), *ids[2:]) if ids else None,
             partition.has_reserved_rows,
+            stamp.is_settled,
         )
         self._write_file(_get_file_name(partition.path), stored)
 
@@ -147,6 +155,13 @@ class CacheDirectory:
         if not self._has_warned:
             logger.warning("cannot update the partition cache on disk: %s", describe_error(error))
         self._has_warned = True
+
+
+def delete_unlisted_caches(config: MemberConfig) -> None:
+    """Delete the samples of each model that `config` does not list, which no `Member` visits."""
+    listed = {config.select_model(name).state_directory for name in config.list_model_names()}
+    for directory in {config.state_root, *config.state_root.glob("models/*/")} - listed:
+        CacheDirectory(directory / CACHE_DIRECTORY, is_enabled=False).delete_others([])
 
 
 def _get_file_name(path: str) -> str:

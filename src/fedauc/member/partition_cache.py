@@ -32,7 +32,7 @@ from fedauc.data.partitions.summary import (
 )
 from fedauc.data.storage.base import Revision, SourceFile, StorageError, download_files
 from fedauc.data.tables.reading import report_read_errors
-from fedauc.member.cache_directory import CacheDirectory
+from fedauc.member.cache_directory import CacheDirectory, FileStamp
 
 MIN_SAMPLE_SIZES = MAX_HASHED_ROW_COUNT, SUMMARY_ROW_COUNT
 
@@ -40,7 +40,7 @@ MIN_SAMPLE_SIZES = MAX_HASHED_ROW_COUNT, SUMMARY_ROW_COUNT
 @dataclass
 class CacheEntry:
     file: SourceFile
-    revision: Revision | None  # None if only the checksum can show that the file is the same.
+    stamp: FileStamp
     partition: Partition
     summary: PartitionSummary
     is_stored: bool = False
@@ -52,7 +52,7 @@ class PartitionCache:
         self.errors: dict[str, DataError] = {}  # Of the other paths of the last `update_entries`.
         self.request: ColumnRequest | None = None  # That of the last `update_entries`.
         self._directory = directory
-        self._failed_reads: dict[str, tuple[Revision | None, ColumnRequest]] = {}
+        self._failed_reads: dict[str, tuple[FileStamp | None, ColumnRequest]] = {}
         self._unused_paths: Collection[str] = ()  # The last job left these partitions out.
         self._totals: tuple[list[object], RowCounts] = [], (0, 0)  # A memo of `_count_used_rows`.
 
@@ -105,7 +105,7 @@ class PartitionCache:
     def store_entries(self, is_cancelled: Callable[[], bool]) -> None:
         for entry in self.entries.values():
             if not (entry.is_stored or is_cancelled()):
-                self._directory.write_partition(entry.partition, entry.revision)
+                self._directory.write_partition(entry.partition, entry.stamp)
                 entry.is_stored = True
 
     def _remove_entry(self, name: str) -> None:
@@ -124,16 +124,19 @@ class PartitionCache:
         name = file.name
         entry = self.entries.pop(name, None)
         try:
-            revision = file.read_settled_revision()
-            if revision and self._failed_reads.get(name) == (revision, request):
+            stamp = _read_stamp(file)
+            if stamp.is_settled and self._failed_reads.get(name) == (stamp, request):
                 return True
             found = (
-                (entry.partition, entry.revision) if entry else self._directory.read_partition(name)
+                (entry.partition, entry.stamp) if entry else self._directory.read_partition(name)
             )
             if found is None:
                 return False
-            old, old_revision = found
-            is_unmodified = revision and revision == old_revision
+            old, old_stamp = found
+            has_same_revision = stamp.revision == old_stamp.revision
+            if not (has_same_revision or file.has_computed_checksum):
+                return False
+            is_unmodified = stamp.is_settled and stamp == old_stamp
             if not (is_unmodified or file.compute_checksum() == old.checksum):
                 return False
             if (partition := old.convert_sample(file, request)) is None:
@@ -144,24 +147,23 @@ class PartitionCache:
                 summary = summarize_partitions([partition], summary)
         except (DataError, OSError):
             return False  # Reading the file reports the error.
-        is_stored = (not entry or entry.is_stored) and (partition, revision) == found
-        self.entries[name] = CacheEntry(file, revision, partition, summary, is_stored)
+        is_stored = (not entry or entry.is_stored) and (partition, stamp) == found
+        self.entries[name] = CacheEntry(file, stamp, partition, summary, is_stored)
         return True
 
     def _read_entry(
         self, file: SourceFile, download: SourceFile, request: ColumnRequest, plan: SamplePlan
     ) -> RowCounts:
         """Return the file's row counts, which are 0 after an error. `download` is not kept."""
-        name, revision = file.name, None
+        name, stamp = file.name, None
         self._remove_entry(name)
         try:
             with report_read_errors(name):
-                revision, token = file.read_settled_revision(), download.read_change_token()
+                stamp, download = _read_stamp(file), download.pin_version()
                 checksum = download.compute_checksum()
                 seed = xxh3_64_intdigest(os.fsencode(name) + checksum.encode())
                 partition = read_partition(download, checksum, request, plan, seed)
-                if download.read_change_token() != token:
-                    raise DataError("the file changed while it was read", name)
+                download.check_version()
             summary = summarize_partitions([partition])
         except StorageError:  # Leaving the file out would shrink the window.
             raise
@@ -169,9 +171,9 @@ class PartitionCache:
             # A traceback would keep the rows alive.
             error.__cause__ = error.__context__ = None
             self.errors[name] = error.with_traceback(None)
-            self._failed_reads[name] = revision, request
+            self._failed_reads[name] = stamp, request
             return 0, 0
-        self.entries[name] = CacheEntry(file, revision, partition, summary)
+        self.entries[name] = CacheEntry(file, stamp, partition, summary)
         return partition.row_counts
 
 
@@ -182,3 +184,7 @@ def read_revisions(files: Iterable[SourceFile]) -> dict[str, Revision]:
         with suppress(OSError):
             revisions[file.name] = file.read_revision()
     return revisions
+
+
+def _read_stamp(file: SourceFile) -> FileStamp:
+    return FileStamp(revision := file.read_revision(), file.is_settled(revision))

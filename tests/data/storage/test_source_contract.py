@@ -7,9 +7,15 @@ import os
 import re
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, date, datetime
+from decimal import Decimal
+from pathlib import Path
+from urllib.parse import quote, unquote
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
 import pytest
 
 from fedauc.data.batches.selection import Selection
@@ -18,6 +24,7 @@ from fedauc.data.partitions.loading import count_member_rows
 from fedauc.data.storage import base
 from fedauc.data.storage.base import StorageError
 from fedauc.data.storage.sources import scan_source
+from fedauc.data.tables import reading
 from fedauc.data.tables.reading import Dataset
 from fedauc.errors import describe_error
 from fedauc.member import partition_cache
@@ -29,6 +36,7 @@ from testing.window_bank import ROW_COUNT, WindowBank
 KINDS = ["local", "s3", "local-delta", "s3-delta"]
 PLAIN_KINDS, DELTA_KINDS, S3_KINDS = KINDS[:2], KINDS[2:], KINDS[1::2]
 PREFIX_NUMBERS = itertools.count()
+pytestmark = pytest.mark.usefixtures("quick_s3_retries")
 
 
 def for_kinds(kinds):
@@ -41,7 +49,6 @@ def directory(request, tmp_path):
     if "s3" in request.param:
         location = request.getfixturevalue("s3_url").format(prefix=f"{next(PREFIX_NUMBERS)}/table")
     if "delta" in request.param:
-        pytest.importorskip("deltalake")
         return DeltaDirectory(location)
     return ParquetDirectory(location)
 
@@ -219,6 +226,121 @@ def test_object_that_is_replaced_during_its_download_is_not_truncated(directory,
 
 
 @for_kinds(["s3"])
+@pytest.mark.parametrize("is_parquet", [False, True])
+def test_failed_range_is_a_failure_of_the_store(directory, proxy, monkeypatch, is_parquet):
+    monkeypatch.setattr(base, "MAX_DOWNLOAD_BYTES", 0)
+    write_version(directory, "rows", is_parquet, 1)
+    expected, download_count = read_rows(directory.source), len(list_data_downloads(proxy))
+    assert expected == [1] * 1000
+    for index in range(download_count):
+        proxy.exchanges.clear()
+        proxy.change_response = fail_requests(
+            lambda item, index=index: item.is_download and len(list_data_downloads(proxy)) >= index,
+            403,
+        )
+        with pytest.raises(StorageError):
+            read_rows(directory.source)
+
+
+def write_version(directory, name, is_parquet, version):
+    """All versions have the same size."""
+    table = pa.table({"id": [version] * 1000})
+    if is_parquet:
+        directory.write_file(f"{name}.parquet", table)
+    else:
+        pyarrow.csv.write_csv(table, stream := pa.BufferOutputStream())
+        directory.objects.put(f"{name}.csv", stream.getvalue().to_pybytes())
+
+
+@for_kinds(PLAIN_KINDS)
+@pytest.mark.parametrize("is_parquet", [False, True])
+@pytest.mark.parametrize("max_download_bytes", [0, 3000, base.MAX_DOWNLOAD_BYTES])
+def test_all_reads_of_a_dataset_give_one_version_or_an_error(
+    directory, monkeypatch, is_parquet, max_download_bytes
+):
+    monkeypatch.setattr(base, "MAX_DOWNLOAD_BYTES", max_download_bytes)
+    monkeypatch.setattr(reading, "BATCH_ROW_COUNT", 500)
+    for replacement_step in range(4):
+        for name in "ab":
+            write_version(directory, name, is_parquet, 1)
+        dataset, versions = Dataset(directory.source, ["id"]), set()
+        tables = (table for _ in range(2) for table in dataset.read_tables())
+        batches = (batch for table in tables for batch in table.read_batches(Selection(["id"])))
+        try:
+            for step, batch in enumerate(batches):
+                versions.update(map(int, batch.cells["id"].to_pylist()))
+                if step == replacement_step:
+                    write_version(directory, "b", is_parquet, 2)
+        except DataError as error:
+            assert base.CHANGED_FILE_REASON in str(error)
+        else:
+            assert versions == {1}
+
+
+@for_kinds(["s3"])
+@pytest.mark.parametrize("etag", [None, "0" * 32 + "-1", "0123456789abcdef" * 2])
+@pytest.mark.parametrize("resolution_seconds", [0, 1e9])
+def test_replaced_object_is_read_again_whatever_its_etag(
+    directory, proxy, tmp_path, monkeypatch, etag, resolution_seconds
+):
+    monkeypatch.setattr(base, "TIMESTAMP_RESOLUTION_SECONDS", resolution_seconds)
+    proxy.change_headers = lambda headers: {
+        name: f'"{etag}"' if name == "etag" else value
+        for name, value in headers.items()
+        if etag or name != "etag"
+    }
+    bank = create_bank(tmp_path, directory, day_count=0)
+    for row_count in (500, 700, 600):
+        directory.write_day(0, bank.draw_table(row_count=row_count))
+        bank.run_job()
+        assert bank.row_count == row_count
+        bank.loader.prepare_partitions()
+        if row_count == 700:
+            bank.restart()
+
+
+@for_kinds(["s3"])
+@pytest.mark.parametrize("etag", ["0" * 32 + "-1", "d41d8cd98f00b204e9800998ecf8427e", "-"])
+def test_checksum_identifies_the_content_despite_a_placeholder_etag(directory, proxy, etag):
+    proxy.change_headers = lambda headers: headers | {"etag": f'"{etag}"'}
+    for name, version in ("a", 1), ("b", 1), ("c", 2):
+        write_version(directory, name, False, version)
+    files = scan_source(directory.source).files
+    checksums = [file.compute_checksum() for file in files]
+    assert checksums[0] == checksums[1] != checksums[2]
+    assert checksums == [file.download().compute_checksum() for file in files]
+
+
+@for_kinds(["s3"])
+@pytest.mark.parametrize("name", ["rows.parquet", "000_0"])
+def test_key_with_an_empty_component_is_a_fault_of_that_object(directory, proxy, tmp_path, name):
+    bank = create_bank(tmp_path, directory, day_count=1)
+    for key in (f"day=1/{name}", f"day=1/EMPTY/{name}"):  # SeaweedFS merges slashes.
+        directory.write_file(key, bank.draw_table())
+    proxy.change_response = lambda item: item._replace(body=item.body.replace(b"/EMPTY/", b"//"))
+    assert bank.run_job()["unreadable"] and bank.row_count == 2 * ROW_COUNT
+
+
+def allow_prefix(proxy, pattern):
+    def refuse_request(request):
+        return None if re.search(pattern, unquote(request.target)) else (403, "AccessDenied")
+
+    proxy.refuse_request = refuse_request
+
+
+@for_kinds(S3_KINDS)
+@pytest.mark.parametrize("suffix", ["day=1", "day=1/*.parquet"])
+def test_partition_is_refused_if_the_table_metadata_is_forbidden(directory, proxy, suffix):
+    for index in (1, 2):
+        directory.write_day(1, create_rows(index))
+    allow_prefix(proxy, "/table/day=1")
+    with pytest.raises(StorageError, match="may not list `_delta_log`"):
+        read_rows(directory.format_source(suffix))
+    allow_prefix(proxy, "/table/")
+    assert read_rows(directory.source) == read_rows(directory.format_source(suffix)) == [2]
+
+
+@for_kinds(["s3"])
 def test_withdrawn_consent_deletes_samples_during_an_outage(directory, proxy, tmp_path):
     bank = create_bank(tmp_path, directory)
     bank.run_job()
@@ -231,10 +353,13 @@ def test_withdrawn_consent_deletes_samples_during_an_outage(directory, proxy, tm
 
 
 @for_kinds(S3_KINDS)
-@pytest.mark.parametrize("status", [403, 500])
+@pytest.mark.parametrize(
+    ("status", "max_download_bytes"), [(403, 1 << 27), (500, 1 << 27), (403, 0), (429, 0)]
+)
 def test_failure_of_any_request_gives_all_rows_or_an_error(
-    directory, proxy, tmp_path, caplog, status
+    directory, proxy, tmp_path, caplog, monkeypatch, status, max_download_bytes
 ):
+    monkeypatch.setattr(base, "MAX_DOWNLOAD_BYTES", max_download_bytes)
     bank = create_bank(tmp_path, directory, day_count=2)
     bank.run_job()
     error_count, requests = 0, sorted({item[:2] for item in proxy.exchanges})
@@ -354,6 +479,93 @@ def test_delta_partition_values_come_from_the_log(directory, tmp_path, has_rando
             os.renames(paths[old_path.rpartition("/")[2]], tmp_path / "table" / action["path"])
         log_path.write_text("\n".join(map(json.dumps, actions)))
     assert read_rows(directory.source, "city") == list(enumerate(cities))
+
+
+PARTITION_VALUES = {
+    "city": ["New York", "a/b=c", "100%", "%20", "*", None],
+    "time": [datetime(2026, 3, 1, tzinfo=UTC), datetime(2026, 3, 1, 0, 0, 0, 5000, tzinfo=UTC)],
+    "day": [date(2026, 3, 1), date(2026, 4, 1)],
+    "rate": [1.0, 0.25],
+    "fee": [Decimal("1.50"), Decimal("10.00")],
+    "month": [1, 10],
+    "is_new": [False, True],
+}
+
+
+@for_kinds(["local-delta"])
+@pytest.mark.parametrize("column", PARTITION_VALUES)
+def test_delta_partition_values_alone_select_the_rows(directory, tmp_path, column):
+    from deltalake import write_deltalake
+
+    values, root = PARTITION_VALUES[column], tmp_path / "table"
+    pairs = list(itertools.product(range(len(values)), "xy"))
+    rows = pa.table({column: [values[i] for i, _ in pairs], "zone": [zone for _, zone in pairs]})
+    for index in range(4):  # Each commit's files get another layout.
+        ids = range(index * len(pairs), (index + 1) * len(pairs))
+        table = rows.append_column("id", [list(ids)])
+        write_deltalake(root, table, partition_by=[column, "zone"], mode="append")
+    names = {
+        pairs[pq.read_table(path, partitioning=None)["id"][0].as_py() % len(pairs)][0]: path.parts[
+            -3
+        ]
+        for path in root.glob("*/*/*.parquet")
+    }
+    layouts = [
+        lambda first, second: f"{first}/{second}",
+        lambda first, second: f"{second}/{first}",
+        lambda first, second: f"{first.replace('%20', ' ')}/{second}",
+        lambda first, second: f"{column}=other/{quote(first)}",
+    ]
+    for index, format_directory in enumerate(layouts):
+        log_path = root / "_delta_log" / f"{index:020}.json"
+        actions = list(map(json.loads, log_path.read_text().splitlines()))
+        for number, action in enumerate(item["add"] for item in actions if "add" in item):
+            old_path = Path(unquote(action["path"]))
+            path = f"{format_directory(*old_path.parts[:2])}/{index}-{number}.parquet"
+            os.renames(root / old_path, root / path)
+            action["path"] = quote(path, safe="/=")
+        log_path.write_text("\n".join(map(json.dumps, actions)))
+    for index, name in names.items():
+        ids = [row for row in range(4 * len(pairs)) if pairs[row % len(pairs)][0] == index]
+        for suffix in (name, name.replace("%20", " "), f"*/{name}", f"{name}/**/*.parquet"):
+            assert read_rows(f"{root}/{suffix}") == ids
+        for suffix in (f"{name}/zone=x", f"zone=x/{name}", f"{name}/zone=[a-x]/*.parquet"):
+            assert read_rows(f"{root}/{suffix}") == ids[::2]
+        assert Dataset(f"{root}/{name}", ["id"]).list_columns() == ["id", "zone"]
+    assert read_rows(f"{root}/{column}=*/zone=y") == list(range(1, 4 * len(pairs), 2))
+
+
+@for_kinds(["local-delta"])
+@pytest.mark.parametrize(
+    "value", ["2026-03-01 00%3A00%3A00", "2026-03-01%2000:00:00.000000", "2026-03-* 00:00:00"]
+)
+def test_delta_timestamp_partition_has_every_writers_spelling(directory, value):
+    from deltalake import write_deltalake
+
+    rows = create_rows(0, 1).append_column("time", [PARTITION_VALUES["time"]])
+    write_deltalake(directory.source, rows, partition_by="time")
+    assert read_rows(directory.format_source(f"time={value}")) == [0]
+
+
+@for_kinds(DELTA_KINDS)
+def test_delta_table_may_have_no_rows(directory):
+    directory.write_day(1, create_rows(1))
+    directory.delete_day(1)
+    assert read_rows(directory.source) == read_rows(directory.format_source("day=*")) == []
+
+
+@for_kinds(PLAIN_KINDS)
+@pytest.mark.parametrize("name", ["run=10%3A30", "team#1", "a b+ü", "100%"])
+def test_name_of_a_delta_table_is_not_percent_encoded(directory, tmp_path, name):
+    (table := DeltaDirectory(str(tmp_path / "original"))).write_day(1, create_rows(1))
+    for item in table.objects.list().collect():
+        content = table.objects.get(item["path"]).bytes()
+        if directory.source.startswith("s3"):
+            directory.objects.put(f"{name}/{item['path']}", content)
+        else:
+            (path := Path(directory.source, name, item["path"])).parent.mkdir(0o700, True, True)
+            path.write_bytes(content)
+    assert read_rows(directory.format_source(name)) == [1]
 
 
 @for_kinds(["local-delta"])

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import ClassVar, Literal, NamedTuple, TypeVar
 
 import pyarrow as pa
+from xxhash import xxh3_128
 
 from fedauc.data.errors import DataError
 
@@ -21,6 +22,7 @@ TIMESTAMP_RESOLUTION_SECONDS = 2.0
 MAX_DOWNLOAD_BYTES = 1 << 27  # Of the files that `download_files` holds at once.
 MAX_DOWNLOAD_FILE_COUNT = 256
 DOWNLOAD_THREAD_COUNT = 16
+CHANGED_FILE_REASON = "the file changed while it was read"
 
 Result = TypeVar("Result")
 Revision = tuple[int, int, int, int]  # An identifier, the size, the mtime and the ctime.
@@ -35,6 +37,8 @@ class SourceFile(ABC):
     """Its methods raise `OSError` for a fault of this file, and `StorageError` for the store's."""
 
     buffer_bytes: ClassVar[int]  # A good size of one read.
+    # If False, the checksum is the store's claim, which a changed revision overrules.
+    has_computed_checksum: ClassVar[bool]
 
     name: str  # A path or a URL. It identifies the file, and holds its partition values.
 
@@ -46,18 +50,28 @@ class SourceFile(ABC):
         """Costs no request. Two writes in quick succession may give one revision."""
 
     @abstractmethod
-    def compute_checksum(self) -> str:
-        """Downloads nothing. Files with one checksum have the same content."""
+    def pin_version(self) -> "SourceFile":
+        """Return this file, bound to its current version unless it is bound already."""
 
     @abstractmethod
-    def read_change_token(self) -> object:
-        """The token changes if the content that `open` returns does."""
+    def has_pinned_version(self) -> bool:
+        """Whether all that `open` has returned since `pin_version` belongs to one version."""
 
-    def read_settled_revision(self) -> Revision | None:
-        """Return None for a file so new that another write may not change its revision."""
-        revision = self.read_revision()
-        age_seconds = self._get_revision_time() - revision[-1] / 1e9
-        return revision if abs(age_seconds) > TIMESTAMP_RESOLUTION_SECONDS else None
+    def check_version(self) -> None:
+        if not self.has_pinned_version():
+            raise DataError(CHANGED_FILE_REASON, self.name)
+
+    def compute_checksum(self) -> str:
+        """Files with one checksum have the same content."""
+        checksum = xxh3_128()
+        with self.open() as file:
+            while block := file.read(self.buffer_bytes):
+                checksum.update(block)
+        return checksum.hexdigest()
+
+    def is_settled(self, revision: Revision) -> bool:
+        """Return False for a file so new that another write may not change `revision`."""
+        return abs(self._get_revision_time() - revision[-1] / 1e9) > TIMESTAMP_RESOLUTION_SECONDS
 
     def read_magic(self) -> bytes:
         with self.open() as file:
@@ -94,7 +108,7 @@ class Tree(ABC):
 
     @abstractmethod
     def list_names(self, directory: Path) -> list[str] | None:
-        """`directory` may be outside the root. Return None if it is absent or forbidden."""
+        """`directory` may be outside the root. See `Store.list_metadata_names`."""
 
     @abstractmethod
     def get_file(self, path: Path) -> SourceFile: ...
@@ -112,8 +126,12 @@ class Store(ABC):
     def has_entry(self, path: Path) -> bool: ...
 
     @abstractmethod
-    def list_names(self, directory: Path) -> list[str] | None:
-        """Return None if `directory` is absent or forbidden."""
+    def list_metadata_names(self, directory: Path, source: Path) -> list[str] | None:
+        """List a directory such as `_delta_log`, beside `source` or one of its ancestors.
+
+        Return None if it is absent. If it is forbidden, raise `StorageError` unless `source` cannot
+        be a partition of the table that `directory` would describe.
+        """
 
     @abstractmethod
     def read_tree(self, root: Path) -> Tree: ...
@@ -132,6 +150,10 @@ class Store(ABC):
 
     def resolve_links(self, path: Path) -> Path:
         return path
+
+    @abstractmethod
+    def format_uri(self, path: Path) -> str:
+        """Return the percent-encoded form of an absolute `path`."""
 
     def get_delta_options(self) -> dict[str, str]:
         return {}

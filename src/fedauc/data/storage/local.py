@@ -3,25 +3,24 @@
 import os
 import stat
 from contextlib import AbstractContextManager, nullcontext, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Literal
 
 import pyarrow as pa
-from xxhash import xxh3_128
 
 from fedauc.data.errors import DataError
 from fedauc.data.storage.base import Child, Revision, SourceFile, Store, Tree
 from fedauc.files import replace_file
 
-_CHECKSUM_READ_BYTES = 1 << 16
-
 
 @dataclass(frozen=True)
 class LocalFile(SourceFile):
     buffer_bytes = 1 << 18
+    has_computed_checksum = True
 
     path: Path
+    pinned_revision: Revision | None = None
 
     @classmethod
     def from_path(cls, path: Path) -> "LocalFile":
@@ -36,15 +35,11 @@ class LocalFile(SourceFile):
         status = self.path.stat()
         return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
-    def compute_checksum(self) -> str:
-        checksum = xxh3_128()
-        with self.open() as file:
-            while block := file.read(_CHECKSUM_READ_BYTES):
-                checksum.update(block)
-        return checksum.hexdigest()
+    def pin_version(self) -> "LocalFile":
+        return replace(self, pinned_revision=self.pinned_revision or self.read_revision())
 
-    def read_change_token(self) -> Revision:
-        return self.read_revision()
+    def has_pinned_version(self) -> bool:
+        return self.read_revision() == self.pinned_revision
 
     def read_magic(self) -> bytes:
         if not self.path.is_file():
@@ -59,6 +54,9 @@ class LocalStore(Store, Tree):
     def format_name(self, path: Path) -> str:
         return str(path)
 
+    def format_uri(self, path: Path) -> str:
+        return path.as_uri()
+
     def has_entry(self, path: Path) -> bool:
         return path.exists()
 
@@ -68,6 +66,9 @@ class LocalStore(Store, Tree):
         with suppress(OSError):
             return [path.name for path in directory.iterdir()]
         return []
+
+    def list_metadata_names(self, directory: Path, source: Path) -> list[str] | None:
+        return self.list_names(directory)
 
     def read_tree(self, root: Path) -> Tree:
         return self

@@ -54,5 +54,5 @@ def parse_location(text: str | Path) -> Location:
         bucket, key, options = parse_s3_url(str(text))
     except ValueError as error:
         raise DataError(f"the URL of a file or a table {error}") from None
-    store = S3Store(bucket, options.get("endpoint"), options.get("region"))
+    store = S3Store(bucket, tuple(options.items()))
     return Location(store, Path("/", key))

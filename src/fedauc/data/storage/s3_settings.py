@@ -1,21 +1,38 @@
-"""The one way to name an S3 store: the URL has the endpoint, and the environment the credentials.
+"""Every S3 client gets its endpoint, proxy, authority, credentials and retries from `S3Settings`.
+
+Arrow reads and writes tables, deltalake reads Delta logs, and obstore serves the archive. The last
+two also read the environment, so each option that selects a store or a route is set explicitly.
 
 A URL appears in records and logs, so it may hold no credentials, and no error here repeats it. No
 library looks for other credentials, so `remove_credentials` knows all that an error can hold.
 """
 
 import os
+import random
 import re
-from typing import NamedTuple
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple, TypeVar
 from urllib.parse import parse_qsl, urlsplit
+
+from fedauc.proxy_variables import find_environment_proxy
+
+Result = TypeVar("Result")
 
 CREDENTIAL_VARIABLES = {
     "access_key_id": "AWS_ACCESS_KEY_ID",
     "secret_access_key": "AWS_SECRET_ACCESS_KEY",
     "session_token": "AWS_SESSION_TOKEN",
 }
-REQUEST_TIMEOUT_SECONDS = 60
-MAX_RETRY_COUNT = 2
+# Each of these applies if the URL lacks the option. The first variable that is set counts.
+ENDPOINT_VARIABLES = "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"
+REGION_VARIABLES = "AWS_REGION", "AWS_DEFAULT_REGION"
+DEFAULT_REGION = "us-east-1"
+CONNECT_TIMEOUT_SECONDS = 10
+REQUEST_TIMEOUT_SECONDS = 60  # Also the time after which no retry starts.
+MAX_RETRY_COUNT = 6
+MIN_BACKOFF_MILLISECONDS, MAX_BACKOFF_MILLISECONDS = 250, 2000
 URL_FORM = "s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME]"
 # A `?` that no `name=` follows belongs to a glob.
 _URL = re.compile(r"s3://([^/?]*)(.*?)(?:\?([\w-]{2,}=.*))?", re.DOTALL)
@@ -25,6 +42,41 @@ class S3Url(NamedTuple):
     bucket: str
     key: str
     options: dict[str, str]  # `endpoint` and `region`, if the URL has them.
+
+
+@dataclass(frozen=True)
+class S3Settings:
+    endpoint: str | None  # None selects Amazon S3.
+    region: str
+    authority_path: str | None  # None selects the system's authorities.
+    proxy_url: str | None = field(repr=False)
+    credentials: tuple[tuple[str, str], ...] = field(repr=False)
+
+    def format_store_options(self) -> dict[str, str]:
+        """Return the options of `object_store`, the library below obstore and deltalake."""
+        endpoint = self.endpoint or _format_amazon_endpoint(self.region)
+        return {
+            "aws_endpoint": endpoint,
+            "aws_endpoint_url_s3": endpoint,
+            "aws_region": self.region,
+            "aws_virtual_hosted_style_request": "false",
+            "aws_s3_express": "false",
+            "aws_skip_signature": "false",
+            "aws_conditional_put": "etag",
+            "aws_checksum_algorithm": "sha256",  # A bucket with Object Lock requires a checksum.
+        } | {f"aws_{key}": value for key, value in self.credentials}
+
+    def format_client_options(self) -> dict[str, str]:
+        """Return the HTTP options of `object_store`, which reads `SSL_CERT_FILE` itself."""
+        return {
+            "allow_http": "true",
+            "allow_invalid_certificates": "false",
+            "connect_timeout": f"{CONNECT_TIMEOUT_SECONDS}s",
+            "timeout": f"{REQUEST_TIMEOUT_SECONDS}s",
+            # Only a proxy that excludes every host makes it ignore the proxy variables.
+            "proxy_url": self.proxy_url or self.endpoint or _format_amazon_endpoint(self.region),
+            "proxy_excludes": "" if self.proxy_url else "*,0.0.0.0/0,::/0",
+        }
 
 
 def parse_s3_url(text: str) -> S3Url:
@@ -59,9 +111,48 @@ def read_credentials() -> dict[str, str]:
     return credentials
 
 
+def read_s3_settings(url_options: Mapping[str, str]) -> S3Settings:
+    """`url_options` take precedence over the environment."""
+    endpoint = url_options.get("endpoint") or _read_first_variable(ENDPOINT_VARIABLES)
+    region = url_options.get("region") or _read_first_variable(REGION_VARIABLES) or DEFAULT_REGION
+    url = urlsplit(endpoint or _format_amazon_endpoint(region))
+    if url.scheme not in ("http", "https") or not url.hostname:
+        raise OSError(f"{' or '.join(ENDPOINT_VARIABLES)} must have the form https://HOST")
+    return S3Settings(
+        endpoint,
+        region,
+        os.environ.get("SSL_CERT_FILE") or None,
+        find_environment_proxy(url.hostname, url.scheme),
+        tuple(read_credentials().items()),
+    )
+
+
+def retry_request(send: Callable[[], Result], is_transient: Callable[[OSError], bool]) -> Result:
+    """Apply the backoff of `object_store` to a failure that the client library does not retry."""
+    deadline, delay = time.monotonic() + REQUEST_TIMEOUT_SECONDS, float(MIN_BACKOFF_MILLISECONDS)
+    for _ in range(MAX_RETRY_COUNT):
+        try:
+            return send()
+        except OSError as error:
+            if not is_transient(error) or time.monotonic() > deadline:
+                raise
+        time.sleep(delay / 1000)
+        delay = min(random.uniform(MIN_BACKOFF_MILLISECONDS, 2 * delay), MAX_BACKOFF_MILLISECONDS)
+    return send()
+
+
 def remove_credentials(error: BaseException) -> str:
     """Return the error's text in one line. A server's response can repeat the credentials."""
-    text = " ".join(str(error).partition("\n\nDebug source")[0].split())
+    text = re.sub(r"\x1b\[[0-9;]*m", "", str(error))  # deltalake colours its messages.
+    text = " ".join(text.partition("\n\nDebug source")[0].split())
     for variable in CREDENTIAL_VARIABLES.values():
         text = text.replace(os.environ.get(variable) or variable, variable)
     return text
+
+
+def _read_first_variable(names: tuple[str, ...]) -> str | None:
+    return next(filter(None, map(os.environ.get, names)), None)
+
+
+def _format_amazon_endpoint(region: str) -> str:
+    return f"https://s3.{region}.amazonaws.com"

@@ -15,7 +15,7 @@ import pyarrow as pa
 
 from fedauc.data.errors import DataError
 from fedauc.data.storage.base import SourceFile, Tree
-from fedauc.data.storage.delta import LOG_DIRECTORY, read_delta_tree
+from fedauc.data.storage.delta import LOG_DIRECTORY, select_delta_files
 from fedauc.data.storage.local import LocalFile
 from fedauc.data.storage.locations import parse_location
 
@@ -36,6 +36,12 @@ class SourceFiles(NamedTuple):
     files: list[SourceFile]  # Sorted by path.
     skipped_paths: list[Path]  # Entries that may hold rows, but are not read.
     errors: list[DataError]  # One for each dangling link or unreadable entry that may be a table.
+    is_empty_table: bool = False  # A Delta table without rows, as opposed to a wrong path.
+
+    @property
+    def is_absent(self) -> bool:
+        """If so, the caller raises `create_empty_source_error`."""
+        return not (self.files or self.errors or self.is_empty_table)
 
 
 class _Entry(NamedTuple):
@@ -60,7 +66,10 @@ def scan_source(source: str | Path) -> SourceFiles:
     root = Path(*takewhile(lambda part: glob.escape(part) == part, path.parts))
     if root != path and store.has_entry(path):
         root = path
-    tree = read_delta_tree(store, root) or store.read_tree(root)
+    pattern = path.parts[len(root.parts) :]
+    if delta_files := select_delta_files(store, root, pattern):
+        return SourceFiles(delta_files.files, [], [], delta_files.is_table_empty)
+    tree = store.read_tree(root)
     real_root, kind = store.resolve_links(root), tree.get_kind(root)
     if kind == "file" and root == path:
         if _is_in_versioned_table(tree, real_root.parent, {}):
@@ -69,8 +78,7 @@ def scan_source(source: str | Path) -> SourceFiles:
         return SourceFiles([tree.get_file(root)], [], [])
     if kind != "directory":
         return SourceFiles([], [], [])
-    pattern = path.parts[len(root.parts) :] or ("*",)
-    matches = list(_match_entries(tree, _Entry(root, (str(real_root),), True), pattern))
+    matches = list(_match_entries(tree, _Entry(root, (str(real_root),), True), pattern or ("*",)))
     entries = set().union(*(_walk_entry(tree, entry) for entry in matches))
     tables = list(filter(None, (_identify_table(tree, entry) for entry in entries)))
     direct_paths = {entry.path for entry in matches if not entry.is_directory}

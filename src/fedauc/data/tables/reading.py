@@ -1,10 +1,12 @@
 """Streams the rows of a table: Parquet and CSV files, or an in-memory table.
 
 - Memory depends on the batch size, not on the file size.
+- A `Table` reads one version of its file, however often it is read, or raises.
 - Columns are matched by name, in any order and letter case, in each file separately. So the files
   of one table may differ in format, column order and types.
 """
 
+import glob
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
@@ -49,6 +51,7 @@ class Table(ABC):
 
     header_row = 0  # The number of the row before the first data row.
     row_count: int | None = None  # None if it is unknown until the rows are read.
+    file: SourceFile | None = None  # With its version pinned.
 
     def __init__(self, path: str, column_names: list[str]) -> None:
         self.path = path
@@ -67,7 +70,7 @@ class Table(ABC):
     def _get_type(self, name: str) -> pa.DataType: ...
 
     def read_batches(self, selection: Selection) -> Iterator[Batch]:
-        """Yield the non-empty batches."""
+        """Yield the non-empty batches. Raise at the end unless they are of one version."""
         if self.row_count == 0:  # An export of no rows often has no columns either.
             return
         allowed_columns = [c for c in selection.columns if c not in selection.withheld_columns]
@@ -117,6 +120,8 @@ class Table(ABC):
                 )
                 # The CSV parser has validated its text.
                 yield selected_batch if batch.untyped_columns else selected_batch.validate_text()
+            if self.file:
+                self.file.check_version()
 
     def list_column_keys(self) -> list[str]:
         """Return the normalized names of the file's columns and of its partition columns."""
@@ -161,7 +166,7 @@ class ParquetTable(Table):
         self._reader = ParquetReader(file)
         names = [name for name in self._reader.schema.names if "__index_level_" not in name]
         super().__init__(file.name, names)
-        self.row_count = self._reader.metadata.num_rows
+        self.file, self.row_count = file, self._reader.metadata.num_rows
 
     def _read_batches(self, selection: Selection) -> Iterator[Batch]:
         return _add_row_numbers(self.path, self._reader.read_cells(selection, BATCH_ROW_COUNT))
@@ -173,7 +178,7 @@ class ParquetTable(Table):
 class CsvTable(Table):
     def __init__(self, layout: CsvLayout) -> None:
         super().__init__(layout.file.name, layout.column_names)
-        self.header_row = layout.header_row
+        self.file, self.header_row = layout.file, layout.header_row
         self._layout = layout
 
     def find_decimal_mark(self, number_columns: Collection[str]) -> DecimalMark | None:
@@ -197,9 +202,9 @@ class Dataset:
     ) -> None:
         """`expected_columns` identifies the header of a CSV file."""
         self.source = parse_location(source).name
-        self.files, self.skipped_paths, _ = list_source_files(source)
-        if not self.files:
+        if (listing := list_source_files(source)).is_absent:
             raise create_empty_source_error(source)
+        self.files, self.skipped_paths = listing.files, listing.skipped_paths
         self._expected_columns, self.csv = expected_columns, csv
 
     @cached_property
@@ -216,10 +221,14 @@ class Dataset:
     def list_columns(self) -> list[str]:
         """Return the columns of any file, and the partition columns that `source` leaves open."""
         source_parts = Path(self.source).parts
+        fixed = parse_partitions(part for part in source_parts if glob.escape(part) == part)
+        fixed_keys = set(map(normalize_column_name, fixed))
         names: dict[str, str] = {}
         for table in self.tables:
             parts = [part for part in Path(table.path).parts[:-1] if part not in source_parts]
-            for name in filter(None, [*table.column_names, *parse_partitions(parts)]):
+            columns = parse_partitions(parts)
+            open_columns = [c for c in columns if normalize_column_name(c) not in fixed_keys]
+            for name in filter(None, [*table.column_names, *open_columns]):
                 names.setdefault(normalize_column_name(name), name)
         return list(names.values())
 
@@ -233,7 +242,7 @@ class Dataset:
         first_files = next(split_download_groups(self.files, len(self.files)))
         files = [*download_files(first_files), *self.files[len(first_files) :]]
         pairs = zip(files, map_files(self._open_table, files), strict=True)
-        return [(file, table) for file, table in pairs if table.row_count != 0]
+        return [(table.file or file, table) for file, table in pairs if table.row_count != 0]
 
     def _open_table(self, file: SourceFile) -> Table:
         return open_table(file, self._expected_columns, self.csv)
@@ -244,6 +253,7 @@ def open_table(
 ) -> Table:
     """`expected_columns` identifies the header of a CSV file."""
     with report_read_errors(name := file.name):
+        file = file.pin_version()
         if (file_format := detect_format(file)) is None:
             raise DataError("the file name must end in one of .parquet, .csv, .tsv", name)
         needs_content = file_format == "parquet" or is_compressed(Path(name))

@@ -1,4 +1,4 @@
-"""`HTTPS_PROXY` applies to every host but a loopback address and those in `NO_PROXY`."""
+"""The proxy variables apply to every host but a loopback address and those in `NO_PROXY`."""
 
 import re
 from contextlib import suppress
@@ -10,9 +10,9 @@ from fedauc.errors import FedaucError
 _DEFAULT_PORTS = {"http": 80, "https": 443}
 
 
-def find_environment_proxy(host: str) -> str | None:
+def find_environment_proxy(host: str, scheme: str = "https") -> str | None:
     """Return a URL with a scheme and a port. No error shows it, because it may hold a password."""
-    text = getproxies().get("https")
+    text = getproxies().get(scheme)
     if not text or re.fullmatch(r"localhost|::1|127\.[0-9.]+", host) or proxy_bypass(host):
         return None
     with suppress(ValueError):
@@ -20,4 +20,6 @@ def find_environment_proxy(host: str) -> str | None:
         if url.scheme in _DEFAULT_PORTS and url.hostname:
             suffix = "" if url.port else f":{_DEFAULT_PORTS[url.scheme]}"
             return f"{url.scheme}://{url.netloc.removesuffix(':')}{suffix}"
-    raise FedaucError("HTTPS_PROXY must have the form http://[user:password@]host[:port]")
+    raise FedaucError(
+        f"{scheme.upper()}_PROXY must have the form http://[user:password@]host[:port]"
+    )

@@ -1,7 +1,7 @@
 import pytest
 
 from fedauc.errors import FedaucError
-from fedauc.transport.proxy_variables import find_environment_proxy
+from fedauc.proxy_variables import find_environment_proxy
 
 
 @pytest.fixture(autouse=True)

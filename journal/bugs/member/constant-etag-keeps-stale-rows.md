@@ -1,0 +1,14 @@
+# A constant ETag kept the rows of a replaced object
+
+- **Found by:** an independent model tester.
+- **Symptom:** A member trained on 500 fraud rows, although the object now had 800, a new size and a new time.
+- **Cause:** The cache let an equal checksum overrule a changed revision. That is right for a checksum that the member
+  computes, but an ETag is a claim of the store.
+- **Fix:** A changed revision always reads an object again. An ETag that is absent, has under six distinct characters or
+  is the MD5 of nothing is replaced by a checksum of the content, because the notes of trained files use checksums too.
+- **Rejected:** Adding the time to the checksum. A daily export of unchanged files would then look new, and stored notes
+  would no longer match.
+- **Test:** `test_replaced_object_is_read_again_whatever_its_etag` and the test after it, in
+  `tests/data/storage/test_source_contract.py`.
+- **Cost:** An object that is uploaded again unchanged is downloaded again. A constant ETag that looks like a digest
+  still makes two files look equal to the data checks, but not to the cache.
