@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import socket
 import subprocess
 import sys
 from contextlib import ExitStack, closing, suppress
@@ -15,6 +16,7 @@ from fedauc.deployment.applicants import Applicant
 from fedauc.deployment.config import ReplicaAddress, load_member_config, save_config
 from fedauc.deployment.provisioning import create_deployment, enroll_applicants
 from fedauc.simulation.cluster.local_cluster import reserve_port
+from testing.s3_server import ENVIRONMENT
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until
 
@@ -71,6 +73,34 @@ def test_new_state_directory_does_not_discard_the_consent(cluster, tmp_path):
     (config.directory / "consent.toml").write_text('label = "label"\n')
     result = cluster.run_command("member", config.directory)
     assert result.returncode == 1 and f"to {tmp_path / 'consent.toml'}" in result.stderr
+
+
+def test_member_deletes_unlisted_caches_and_exits_while_its_store_stalls(tmp_path):
+    with ExitStack() as stack:
+        ports = [reserve_port(stack) for _ in range(3)]
+        create_deployment(tmp_path, [ReplicaAddress("127.0.0.1", *ports)])
+        enroll_applicants(tmp_path, [Applicant("member", "bank")])
+        directory = tmp_path / "members" / "bank"
+        store = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        store.settimeout(120)
+        url = f"s3://lake/a?endpoint=http://127.0.0.1:{store.getsockname()[1]}&region=us-east-1"
+        with (directory / "member.toml").open("a") as file:
+            file.write(f'[models.listed]\ndata = "{url}"\n')
+        paths = [
+            directory / name / "cache/0.partition" for name in ("", "models/a", "models/listed")
+        ]
+        for path in paths:
+            path.parent.mkdir(parents=True)
+            path.touch()
+        command = [sys.executable, "-m", "fedauc", "member", directory]
+        process = stack.enter_context(subprocess.Popen(command, env=os.environ | ENVIRONMENT))
+        stack.callback(process.kill)
+        stack.enter_context(store.accept()[0])
+        process.terminate()
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(50)  # The request's timeout is longer.
+        assert process.returncode == 0
+        assert [path.exists() for path in paths] == [False, False, True]
 
 
 def test_member_dials_through_the_proxy_of_its_environment(tmp_path):

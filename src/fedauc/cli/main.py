@@ -16,13 +16,14 @@ from fedauc.cli.erase import erase_tables
 from fedauc.cli.evaluate import show_comparison, show_evaluation
 from fedauc.cli.init import init_deployment
 from fedauc.cli.members import show_members
+from fedauc.cli.options import print_error
 from fedauc.cli.promote import promote_version
 from fedauc.cli.reconfigure import reconfigure_replicas
 from fedauc.cli.recover import recover_replica
 from fedauc.cli.revoke import revoke_identity
 from fedauc.cli.simulate import simulate_job
 from fedauc.cli.worker import run_worker_host
-from fedauc.errors import FedaucError, describe_error, escape_text
+from fedauc.errors import FedaucError
 
 app = typer.Typer(
     help="Train one model for AUC across many organizations without pooling their data.",
@@ -77,5 +78,5 @@ def main() -> None:
     try:
         app()
     except (FedaucError, OSError) as error:
-        print(f"error: {escape_text(describe_error(error))}", file=sys.stderr)
+        print_error(error)
         sys.exit(1)

@@ -1,9 +1,14 @@
 """`fedauc member`."""
 
+import os
+import traceback
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+
+from fedauc.cli.options import print_error
+from fedauc.errors import FedaucError
 
 if TYPE_CHECKING:
     from fedauc.deployment.config import MemberConfig
@@ -32,8 +37,8 @@ def run_member(
     from fedauc.algorithms.parallel import start_threads
     from fedauc.data.storage.locations import join_location
     from fedauc.deployment.config import load_member_config
-    from fedauc.errors import FedaucError
     from fedauc.files import hold_directory_lock
+    from fedauc.member.cache_directory import delete_unlisted_caches
     from fedauc.member.check import check_member
     from fedauc.member.consent import require_moved_consent
     from fedauc.process import disable_core_dumps, run_service
@@ -60,8 +65,18 @@ def run_member(
         error = FedaucError(f"{config.state_root} is locked by a running member; stop it first")
         config.state_root.mkdir(mode=0o700, parents=True, exist_ok=True)
         with hold_directory_lock(config.state_root, error):
+            delete_unlisted_caches(config)
             start_threads()
-            run_service(_run_members(configs))
+            status = 1
+            try:
+                run_service(_run_members(configs))
+                status = 0
+            except (FedaucError, OSError) as failure:
+                print_error(failure)
+            except Exception:
+                traceback.print_exc()
+            # A normal exit would release the lock, and then wait for each thread that reads files.
+            os._exit(status)
 
 
 async def _run_members(configs: "list[MemberConfig]") -> None:

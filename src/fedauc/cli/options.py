@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from fedauc.errors import escape_text
+from fedauc.errors import describe_error, escape_text
 
 if TYPE_CHECKING:
     from fedauc.client.operator.cluster import Cluster
@@ -43,14 +43,17 @@ def print_json(value: object) -> None:
     print(msgspec.json.encode(value).decode())
 
 
+def print_error(error: Exception) -> None:
+    print(f"error: {escape_text(describe_error(error))}", file=sys.stderr)
+
+
 def print_table(column_names: list[str], rows: list[list[object]]) -> None:
     from rich.console import Console
     from rich.table import Column, Table
     from rich.text import Text
 
-    table = Table(
-        *(Column(name, overflow="fold") for name in column_names), box=None, pad_edge=False
-    )
+    headers = (Column(Text(escape_text(name)), overflow="fold") for name in column_names)
+    table = Table(*headers, box=None, pad_edge=False)
     for row in rows:
         table.add_row(*(Text(escape_text(str(cell))) for cell in row))
     # A file or a pipe has no width, so each row stays on one line.
