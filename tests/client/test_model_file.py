@@ -42,7 +42,7 @@ def model(holdout):
 def remove_private_digests(model):
     """Clear only the fields that a file omits."""
     replace, spec = msgspec.structs.replace, model.feature_spec
-    split = replace(spec.split, trained_row_hashes=b"")
+    split = replace(spec.split, trained_row_hashes=b"", chance_match_share=None)
     return replace(model, feature_spec=replace(spec, split=split, report_filter=None))
 
 

@@ -52,6 +52,12 @@ def has_alert_threshold(thresholds: list[Threshold]) -> bool:
     return any(threshold.false_positive_rate == ALERT_RATE for threshold in thresholds)
 
 
+def list_compared_rates(negative_count: int) -> tuple[float, ...]:
+    """Return the `COMPARED_RATES` for which `negative_count` rows have enough false positives."""
+    min_count = MIN_KEPT_FALSE_POSITIVE_COUNT
+    return tuple(rate for rate in COMPARED_RATES if int(rate * negative_count) >= min_count)
+
+
 def compute_recall(
     positive: NDArray[np.float32], negative: NDArray[np.float32], false_positive_count: int
 ) -> float:

@@ -24,7 +24,7 @@ from fedauc.data.partitions.samples import (
     encode_sample,
     select_sample,
 )
-from fedauc.data.splitting.report_filter import estimate_shared_count
+from fedauc.data.splitting.report_filter import compute_sample_match_rate, estimate_shared_count
 from fedauc.data.storage.base import Revision, StorageError
 from fedauc.data.storage.locations import join_location
 from fedauc.data.storage.sources import (
@@ -43,11 +43,12 @@ from fedauc.member.data_history import DataHistory, JobRecord, load_history, sav
 from fedauc.member.partition_cache import CacheEntry, PartitionCache, read_revisions
 from fedauc.member.trained_rows import TrainedRows, describe_trained_rows
 from fedauc.protocol.data_report import (
-    MAX_FINDING_COUNT,
     MAX_FINDING_LENGTH,
     SHARED_ROWS,
     DataFinding,
     DataReport,
+    FilterMatches,
+    select_reported_findings,
 )
 from fedauc.protocol.job import JobSpec
 from fedauc.training.contract.payload import MAX_BATCH_ROWS
@@ -73,6 +74,7 @@ class CheckedRows(NamedTuple):
     consent: Consent
     file_revisions: dict[str, Revision]
     trained_rows: TrainedRows
+    filter_matches: FilterMatches | None
 
     @property
     def faults(self) -> list[DataFinding]:
@@ -200,7 +202,8 @@ class DataLoader:
         if errors and not result.job.row_count:
             raise errors[0]
         findings = result.findings + self._list_source_findings(history, files, errors)
-        findings += _list_sharing_findings(rows, counts[0], row_limits[0], spec)
+        matches = _count_filter_matches(rows, counts[0], row_limits[0], spec)
+        findings += _list_sharing_findings(matches, counts[0], spec) if matches else []
         findings.sort(key=lambda item: (not item.message.is_fault, item.message.is_steady))
         job = replace(result.job, skipped_file_count=len(files.skipped_paths))
         filtered = counts[0] - rows.row_counts[0], counts[1] - rows.row_counts[1]
@@ -212,6 +215,7 @@ class DataLoader:
             *(rows, counts, job, findings, columns, consent.pin_job(label, spec)),
             *(history, result.has_new_data, consent, revisions),
             describe_trained_rows(partitions, rows, spec),
+            matches,
         )
 
     def is_current(self, checked: CheckedRows) -> bool:
@@ -233,8 +237,9 @@ class DataLoader:
             job_id=job.job_id,
             row_counts=checked.row_counts,
             data_digest=history.compute_digest(checked.checksum),
-            findings=[message for message, _ in checked.findings[:MAX_FINDING_COUNT]],
+            findings=select_reported_findings([message for message, _ in checked.findings]),
             has_new_data=checked.has_new_data,
+            filter_matches=checked.filter_matches,
         )
 
     def save_state(self) -> DataFinding | None:
@@ -327,12 +332,21 @@ class DataLoader:
         return load_consent(self._config.state_directory).fill_pins(unsaved)
 
 
-def _list_sharing_findings(
+def _count_filter_matches(
     rows: MemberRows, fraud_count: int, fraud_limit: int, spec: FeatureSpec
-) -> list[LocalFinding]:
+) -> FilterMatches | None:
     """`fraud_count` includes the rows that the report filter removed from `rows`."""
-    sample_size = min(fraud_count, fraud_limit)
-    if not (count := estimate_shared_count(sample_size - len(rows.positive), sample_size, spec)):
+    if not (spec.report_filter and (sample_size := min(fraud_count, fraud_limit))):
+        return None
+    rate = compute_sample_match_rate(sample_size / fraud_count, spec)
+    return FilterMatches(sample_size, sample_size - len(rows.positive), rate)
+
+
+def _list_sharing_findings(
+    matches: FilterMatches, fraud_count: int, spec: FeatureSpec
+) -> list[LocalFinding]:
+    sample_size, rate = matches.row_count, matches.false_match_rate
+    if not (count := estimate_shared_count(matches.match_count, sample_size, rate, spec)):
         return []
     text = "the files hold report rows of the held-out table, which do not train"
     count = count * fraud_count // sample_size

@@ -24,6 +24,14 @@ class DataFinding(msgspec.Struct, frozen=True, kw_only=True):
     fraud_count: Number = 0  # Estimated: the lost labels, or the rows shared with the report.
 
 
+class FilterMatches(msgspec.Struct, frozen=True):
+    """How many of a member's sampled fraud rows match the job's report filter."""
+
+    row_count: Annotated[int, msgspec.Meta(ge=1, le=1 << 62)]
+    match_count: Number
+    false_match_rate: Annotated[float, msgspec.Meta(ge=0, le=1)]
+
+
 class DataReport(Message, frozen=True, kw_only=True):
     """Sent when the member has read its files, and stored in the job's record."""
 
@@ -35,3 +43,14 @@ class DataReport(Message, frozen=True, kw_only=True):
     )
     has_new_data: bool = False  # The member had a previous job, with other data.
     software_version: Annotated[str, msgspec.Meta(max_length=40)] = __version__
+    filter_matches: FilterMatches | None = None
+
+
+def select_reported_findings(findings: list[DataFinding]) -> list[DataFinding]:
+    """Keep `MAX_FINDING_COUNT` in their order, and prefer those on which the leader decides."""
+
+    def compute_rank(index: int) -> tuple[bool, bool]:
+        return findings[index].kind not in (LABEL_RATE, SHARED_ROWS), not findings[index].direction
+
+    indexes = sorted(range(len(findings)), key=compute_rank)[:MAX_FINDING_COUNT]
+    return [findings[index] for index in sorted(indexes)]

@@ -47,6 +47,11 @@ class Promotion(msgspec.Struct, frozen=True):
     # Optional columns on which the alerts have never depended. 0.3.0 did not measure that.
     unneeded_columns: list[str] | msgspec.UnsetType = msgspec.UNSET
     has_member_rows: bool = False  # Members found the report's fraud rows in their own files.
+    # A copy of `outcome` for the JSON output, which has no properties.
+    encoded_outcome: str = msgspec.field(default="", name="outcome")
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "encoded_outcome", self.outcome)
 
     @property
     def outcome(self) -> Literal["promoted", "unchanged", "not promoted"]:

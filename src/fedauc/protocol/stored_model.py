@@ -21,6 +21,10 @@ class StoredModel(msgspec.Struct, frozen=True):
 def create_member_spec(spec: FeatureSpec) -> FeatureSpec:
     """Return the spec of a model: without the row hashes, which only its job needs."""
     split = spec.split and msgspec.structs.replace(
-        spec.split, file_digest="", trained_row_hashes=b"", has_member_rows=False
+        spec.split,
+        file_digest="",
+        trained_row_hashes=b"",
+        has_member_rows=False,
+        chance_match_share=None,
     )
     return msgspec.structs.replace(spec, split=split, report_filter=None)

@@ -1,13 +1,19 @@
 """The verdict on a held-out table does not depend on how the job starts, or on its network."""
 
+from dataclasses import replace
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec import structs
 
 from fedauc.api import JobSpec, predict_table
+from fedauc.client.jobs.baseline import score_baseline
 from fedauc.client.jobs.check import check_job
 from fedauc.client.jobs.submission import create_request, read_job_holdout
+from fedauc.training.holdout.parts import compute_report_mask
+from testing.split_tables import FIRST_DAY, set_column
 from testing.table_corruptions import CORRUPTIONS, corrupt_table
 from tests.client.jobs.holdout_verdicts import (
     create_models,
@@ -53,6 +59,70 @@ def test_replaced_column_has_one_verdict(models, tmp_path, column, values, is_re
     table = create_table(1)
     table = table.drop(column).append_column(column, [np.resize(values, len(table))])
     assert list_verdicts(models, table, tmp_path) == [is_refused] * 3
+
+
+@pytest.mark.parametrize(
+    ("values", "present_count"),
+    [([1.0, 2.0, 3.0], 12), ([1.0, 2.0], 900), (["yes", "failed"], 900), (["a", "b"], 20_000)],
+)
+def test_emptied_column_is_refused_however_sparse_it_was(tmp_path, values, present_count):
+    def add_column(table, count):
+        cells = pa.array(np.resize(values, len(table)), mask=np.arange(len(table)) >= count)
+        return set_column(table, "sparse", cells)
+
+    first_table = add_column(create_table(0, 6000, 40_000), present_count)
+    models = create_models(first_table, tmp_path / "first.parquet", sparse=0)
+    table = add_column(create_table(1, 3000, 20_000), 0)
+    assert list_verdicts(models, table, tmp_path) == [True] * 3
+
+    spec = JobSpec(holdout=str(tmp_path / "holdout.parquet"), has_immutable_rows=True)
+    statistics = read_job_holdout(spec, models[0]).spec.statistics
+    feature_spec = structs.replace(models[0].feature_spec, statistics=statistics)
+    accepted = structs.replace(models[0], feature_spec=feature_spec)
+    assert not check_job(spec, accepted, accepted).has_fault
+
+
+@pytest.mark.parametrize("wrong_day_count", [1, 2, 7])
+@pytest.mark.parametrize(("wrong_count", "has_fault"), [(70, False), (170, True)])
+def test_wrong_labels_count_alike_on_one_day_and_on_all(
+    models, tmp_path, wrong_day_count, wrong_count, has_fault
+):
+    """The report has about 300 fraud rows, so the model keeps 81% or 64% of its AUC above 0.5."""
+    table = create_table(1)
+    days = np.arange(len(table)) % 14
+    table = set_column(table, "event_time", FIRST_DAY + days * 86_400)
+    pq.write_table(table, path := tmp_path / "holdout.parquet")
+    spec = JobSpec(holdout=str(path))
+    holdout = read_job_holdout(spec, None)
+    report_days = np.unique(days[compute_report_mask(holdout, None, False)])
+    labels = holdout.labels.copy()
+    is_candidate = ~labels & np.isin(days, report_days[:wrong_day_count])
+    labels[np.flatnonzero(is_candidate)[:wrong_count]] = True
+    findings = score_baseline(spec, models[0], replace(holdout, labels=labels)).findings
+    assert any(item.kind == "auc" for item in findings) == has_fault
+
+
+@pytest.mark.parametrize(
+    ("fraud_share", "legitimate_share", "has_all_rows"),
+    [(0.9, 0.9, False), (0.01, 1, True), (0.2, 1, True), (1, 0.7, True), (1, 0.01, True)],
+)
+def test_models_are_compared_on_all_report_rows_if_too_few_are_new_to_both(
+    tmp_path, fraud_share, legitimate_share, has_all_rows
+):
+    model = create_models(create_table(0, 1000, 21_000), path := tmp_path / "first.parquet")[0]
+    holdout = read_job_holdout(spec := JobSpec(holdout=str(path)), None, model)
+    shares = np.where(holdout.labels, fraud_share, legitimate_share)
+    is_compared = holdout.is_compared & (np.random.default_rng(0).random(len(shares)) < shares)
+    scored = score_baseline(spec, model, replace(holdout, is_compared=is_compared))
+    scores = np.frombuffer(b"".join(scored.chunks.values()), np.float32)
+    assert np.isfinite(scores).all() == ("too few" in scored.baseline.caveat) == has_all_rows
+    assert not scored.findings
+
+
+def test_table_without_the_rows_for_a_recorded_recall_is_refused(tmp_path):
+    models = create_models(create_table(0, 600, 2400), tmp_path / "first.parquet")
+    assert list_verdicts(models, create_table(1, 600, 2000), tmp_path) == [False] * 3
+    assert list_verdicts(models, create_table(1, 600, 1200), tmp_path) == [True] * 3
 
 
 @pytest.mark.parametrize(

@@ -60,6 +60,12 @@ def test_interrupted_wait_leaves_the_job_running_and_says_so(cluster):
     assert output.endswith(f"`fedauc job cancel {job_id}` ends it\n")
 
 
+@pytest.mark.parametrize("command", ["status", "report"])
+def test_json_output_has_the_outcome_of_the_promotion(cluster, command):
+    job = json.loads(cluster.run_command("job", command, 1, "--json").stdout)["job"]
+    assert job["promotion"].get("outcome") == "promoted"
+
+
 def test_job_status_gives_the_newest_version(cluster):
     expected = cluster.client.list_versions(1)[-1]
     status = json.loads(cluster.run_command("job", "status", 1, "--json").stdout)

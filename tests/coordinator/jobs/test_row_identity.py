@@ -1,6 +1,7 @@
 """Warm starts on replica processes, with and without a declared row identity."""
 
 import asyncio
+from dataclasses import replace
 from contextlib import closing
 
 import numpy as np
@@ -15,11 +16,13 @@ from fedauc.member.consent import CONSENT_FILE, extend_consent
 from fedauc.rounds.state.records import VersionCommitted, decode_record
 from testing.card_tables import ID_COLUMN
 from testing.split_tables import FIRST_DAY, renumber_rows, scale_columns, set_column, write_table
-from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
+from tests.coordinator.live_cluster import SMALL_CONSORTIUM, TIMEOUT_SECONDS, run_cluster
 
 
 def test_latest_starts_warm_only_if_the_table_is_unchanged_or_its_identity_holds(tmp_path):
-    with run_cluster(tmp_path, replica_count=1) as cluster:
+    # A quarter of the legitimate rows must suffice to compare the recall at 1%.
+    consortium = replace(SMALL_CONSORTIUM, holdout_row_counts=(200, 4000))
+    with run_cluster(tmp_path, settings=consortium, replica_count=1) as cluster:
         client, table = cluster.client, renumber_rows(pq.read_table(cluster.holdout), 0)
         for index, path in enumerate(sorted(tmp_path.glob("data/members/*.parquet")), 1):
             write_table(path, renumber_rows(pq.read_table(path), index * 10**7))

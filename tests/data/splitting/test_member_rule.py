@@ -141,6 +141,16 @@ def test_table_and_member_files_need_the_key(tmp_path):
     assert {value % 2 for value in ids} == {1}
 
 
+@pytest.mark.parametrize("key", KEYS)
+def test_members_row_without_the_first_key_does_not_train(tmp_path, key):
+    table = WINDOW.drop_columns(["event_time"] * (key == "id"))
+    spec = read_table(tmp_path, table, **DECLARED, **{"id_column": ID_COLUMN} | KEYS[key]).spec
+    column, has_key = spec.member_rule.key_column, np.arange(len(table)) < 3000
+    table = set_column(table, column, pa.array(table[column].to_numpy(), mask=~has_key))
+    trained_ids = list_trained_ids(write_table(tmp_path / "member.parquet", table), spec)
+    assert trained_ids and trained_ids <= set(WINDOW[ID_COLUMN].to_numpy()[has_key].tolist())
+
+
 def test_fraction_within_one_percent_reserves_the_same_rows(tmp_path):
     path, results = write_table(tmp_path / "member.parquet", WINDOW), []
     for fraction in 0.57, 0.5799, 0.58:

@@ -261,7 +261,7 @@ def run_job_with_findings(system, directions, is_gross=True):
     ("directions", "is_gross", "is_promoted", "named_count"),
     [
         ([1] * 6, True, False, 0),
-        ([1] * 6, False, True, 0),
+        ([1] * 6, False, False, 0),
         ([1] * 5, True, True, 5),
         ([1, -1] * 5, True, True, 10),
     ],
@@ -288,6 +288,13 @@ def test_operators_promotion_accepts_a_difference_while_it_lasts(system):
     assert run_job_with_findings(system, [1] * 10).is_promoted
     assert run_job_with_findings(system, []).is_promoted
     assert not run_job_with_findings(system, [1] * 10).is_promoted
+
+
+@pytest.mark.parametrize(("was_gross", "is_gross"), list(product([False, True], repeat=2)))
+def test_accepted_difference_is_refused_again_once_it_becomes_gross(system, was_gross, is_gross):
+    assert not run_job_with_findings(system, [1] * 10, was_gross).is_promoted
+    promote_version(system, 5, "accept")
+    assert run_job_with_findings(system, [1] * 10, is_gross).is_promoted == (was_gross >= is_gross)
 
 
 def test_model_that_ranks_the_members_rows_wrongly_is_not_promoted(system):

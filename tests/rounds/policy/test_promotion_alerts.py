@@ -9,10 +9,9 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, Promotion, SubmitJob
-from fedauc.rounds.policy import model_comparison
 from fedauc.rounds.state.records import ChunkStored, compute_digest
 from fedauc.training.holdout.chunks import encode_holdout_chunks
-from fedauc.training.holdout.optional_columns import list_needed_columns
+from fedauc.training.holdout.optional_columns import OptionalColumnEffects
 from fedauc.training.holdout.parts import select_probe_rows
 from fedauc.trees.columns import NumericColumn
 from fedauc.trees.ensemble import Ensemble, encode_ensemble
@@ -100,7 +99,7 @@ def test_acceptance_of_an_optional_column_outlasts_a_job_that_does_not_need_it(s
 
 def test_optional_column_of_a_model_that_0_3_promoted_needs_one_promotion(system, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(model_comparison, "list_needed_columns", lambda *_: [])
+        patch.setattr(OptionalColumnEffects, "list_needed_columns", lambda _: [])
         assert run_alert_job(system, optional_columns=("b",)).is_promoted
     jobs = system.coordinator.get_model().state.jobs
     jobs[-1] = msgspec.structs.replace(jobs[-1], promotion=Promotion(True, "as 0.3.0 recorded it"))
@@ -125,7 +124,8 @@ def test_optional_columns_whose_effects_cancel_are_needed():
     spec = FeatureSpec(features, optional_columns=("b", "c"))
     rows = generator.standard_normal((len(LABELS), 2), np.float32)[:, [0, 1, 1]]
     weights, chunks = np.float32([1, 2, -2, 0]).tobytes(), [*encode_holdout_chunks(rows, LABELS)]
-    assert list_needed_columns(ModelSettings(hidden_sizes=()), spec, weights, chunks)
+    effects = OptionalColumnEffects(ModelSettings(hidden_sizes=()), spec, weights, chunks)
+    assert effects.list_needed_columns()
 
 
 def test_optional_column_is_measured_on_the_score_with_rules():
@@ -138,8 +138,56 @@ def test_optional_column_is_measured_on_the_score_with_rules():
     column = NumericColumn(0, -1, np.float32([np.sort(rows[~LABELS, 0])[-51]]).tobytes())
     nodes = Nodes.from_depths(np.array([1]), np.array([0]), pack_masks(np.arange(256) == 1))
     ensemble = encode_ensemble(Ensemble(0.0, (column,), nodes, np.float32([5])))
-    assert list_needed_columns(settings, spec, *arguments) == ["b"]
-    assert list_needed_columns(settings, spec, *arguments, ensemble) == []
+    assert OptionalColumnEffects(settings, spec, *arguments).list_needed_columns() == ["b"]
+    assert OptionalColumnEffects(settings, spec, *arguments, ensemble).list_needed_columns() == []
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("present_share", [0.02, 1 / 14, 0.5])
+@pytest.mark.parametrize("column_count", [1, 20])
+@pytest.mark.parametrize("shift", [-0.7, 0, 0.7])
+def test_columns_that_few_rows_have_are_found_if_they_change_those_rows_alert_rate(
+    seed, present_share, column_count, shift
+):
+    """A shift of 0.7 changes a normal score's rate of 0.1% by a factor of 8 or more."""
+    knots, generator = (-5.0, 5.0), np.random.default_rng(seed)
+    names = tuple(f"new_{index}" for index in range(column_count))
+    features = [NumericFeature(name, knots, knots, has_missing_indicator=True) for name in names]
+    spec = FeatureSpec((NumericFeature("a", knots, knots), *features), optional_columns=names)
+    rows = generator.standard_normal((len(LABELS), spec.input_width), np.float32)
+    is_missing = generator.random((len(LABELS), 1)) >= present_share
+    rows[:, 1::2], rows[:, 2::2] = np.where(is_missing, 0, rows[:, 1::2]), is_missing
+    weights = np.float32([1, *[0.2 / column_count, -shift / column_count] * column_count, 0])
+    chunks, settings = encode_holdout_chunks(rows, LABELS), ModelSettings(hidden_sizes=())
+    effects = OptionalColumnEffects(settings, spec, weights.tobytes(), chunks)
+    assert effects.list_shifting_columns() == list(names if shift else ())
+    assert not effects.list_unmeasured_columns()
+
+
+def keep_column_in_rows(row_count):
+    """Return `FEATURES` with `b` in the last `row_count` rows only."""
+    return FEATURES * np.c_[np.ones(len(LABELS)), np.arange(len(LABELS))[::-1] < row_count]
+
+
+def test_column_of_the_newest_rows_must_not_change_their_alert_rate(system):
+    options = {"features": keep_column_in_rows(300), "optional_columns": ("b",)}
+    options["features"][-300:, 1] = -5
+    promotion = run_alert_job(system, **options)
+    assert "only some held-out rows have the optional 'b'" in promotion.reason
+    assert not promotion.is_promoted and "at a bank without" not in promotion.reason
+    promote_version(system, 16, "accept")
+    run_alert_job(system, features=FEATURES * np.float32([1, 0.05]), optional_columns=("b",))
+    promote_version(system, 24, "lower AUC")
+    assert "optional" not in run_alert_job(system, **options).reason
+
+
+def test_new_column_that_too_few_rows_have_is_refused_once(system):
+    options = {"features": keep_column_in_rows(50), "optional_columns": ("b",)}
+    promotion = run_alert_job(system, **options)
+    assert not promotion.is_promoted and "'b', so the alert rate of such" in promotion.reason
+    promote_version(system, 16, "accept")
+    assert "optional" not in run_alert_job(system, **options).reason
+    assert "without the optional 'b'" in run_alert_job(system, optional_columns=("b",)).reason
 
 
 def test_needed_optional_column_does_not_accept_the_others():

@@ -11,7 +11,11 @@ from threadpoolctl import threadpool_limits
 from fedauc.algorithms.comparison import ClassScores, ClusterIds
 from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.thresholds import has_alert_threshold
-from fedauc.client.jobs.holdout_checks import list_column_findings, list_score_findings
+from fedauc.client.jobs.holdout_checks import (
+    is_comparison_possible,
+    list_column_findings,
+    list_score_findings,
+)
 from fedauc.client.model_file import ModelFileError, TrainedModel
 from fedauc.client.scoring.scorer import Scorer
 from fedauc.data.encoding.rows import Holdout
@@ -45,8 +49,9 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) ->
     group_ids = _list_report_groups(holdout, is_report)
     try:
         findings += list_column_findings(model, holdout, spec.features.ignore)
+        holdout = _include_trained_rows(model, holdout, is_report)
         scores = _score_report_rows(spec, model, holdout, is_report)
-        findings += list_score_findings(model, holdout, scores, group_ids)
+        findings += list_score_findings(model, holdout, scores)
     except DataError as data_error:
         error = data_error.anonymous_summary  # The log must not hold a cell of the table.
     except FedaucError as scoring_error:
@@ -69,6 +74,21 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) ->
         has_groups=group_ids is not None,
     )
     return ScoredBaseline(baseline, dict(zip(digests, chunks, strict=True)), findings)
+
+
+def _include_trained_rows(
+    model: TrainedModel, holdout: SplitHoldout, is_report: Mask
+) -> SplitHoldout:
+    """If too few report rows are new to `model`, compare on all. That can only favor `model`."""
+    is_compared = is_report if holdout.is_compared is None else holdout.is_compared & is_report
+    trained_count = int((is_report & ~is_compared).sum())
+    if not trained_count or is_comparison_possible(model, holdout, is_report, is_compared):
+        return holdout
+    caveat = (
+        f"may have trained on {trained_count:,} of the {is_report.sum():,} report rows, and the "
+        "others are too few for a comparison"
+    )
+    return replace(holdout, is_compared=None, baseline_caveat=caveat)
 
 
 def _list_report_groups(holdout: SplitHoldout, is_report: Mask) -> ClusterIds | None:

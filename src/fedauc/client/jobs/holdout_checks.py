@@ -13,17 +13,15 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.algorithms.comparison import ClassScores, ClusterIds, Estimate, estimate_auc
+from fedauc.algorithms.comparison import ClassScores, Estimate, estimate_auc
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.thresholds import (
-    ALERT_RATE,
     COMPARED_RATES,
     MAX_ALERT_RATE_FACTOR,
-    MIN_KEPT_FALSE_POSITIVE_COUNT,
     Threshold,
     compute_recall,
-    has_alert_threshold,
     is_recall_lost,
+    list_compared_rates,
 )
 from fedauc.client.model_file import TrainedModel
 from fedauc.data.encoding.rows import Holdout
@@ -42,7 +40,7 @@ from fedauc.data.features.spec import (
 )
 from fedauc.data.fitting.inference import Column, UnusableColumnError, infer_column
 from fedauc.data.fitting.profiling import PROFILE_ROW_COUNT, profile_table
-from fedauc.data.splitting.row_hashes import map_column_names, sum_cell_hashes
+from fedauc.data.splitting.row_hashes import Mask, map_column_names, sum_cell_hashes
 from fedauc.errors import FedaucError
 from fedauc.protocol.data_report import DataFinding
 from fedauc.rounds.policy.quorum import CLASS_NAMES
@@ -54,6 +52,7 @@ MAX_SIZE_FACTOR = 4.0
 MIN_FINE_VALUE_COUNT, MAX_HASHED_COLUMN_COUNT = 0.9 * PROFILE_ROW_COUNT, 4
 MIN_RECALL_STANDARD_ERRORS = 3.0  # Of a rise of the alert rate that costs recall.
 MAX_AUC_LOSS_SHARE = 0.25  # Of the recorded AUC's distance from 0.5.
+MIN_AUC_STANDARD_ERRORS = 3.0  # Of that loss. It matters only for a weak model on a small table.
 
 
 def list_column_findings(
@@ -83,8 +82,10 @@ def list_column_findings(
         is_changed = key in findings or current.columns[key].distinct_count < 2
         if reason := reasons.get(key) or (is_changed and _find_unusable_reason(holdout, key)):
             text = f"column {key!r:.200} of version {model.version} is no longer usable"
-            # A column of few values, such as the month, may be constant in one table.
-            is_fault = earlier.columns[key].distinct_count >= MIN_CONTINUOUS_DISTINCT_COUNT
+            # A column of few values, such as the month, may be constant in one table. One that
+            # the earlier table had lost too was accepted with that table's model.
+            min_count = MIN_CONTINUOUS_DISTINCT_COUNT if reason == "constant" else 1
+            is_fault = earlier.columns[key].distinct_count >= min_count
             is_fault |= key in findings and findings[key].is_gross
             findings[key] = DataFinding(
                 kind="unusable", column=key, text=f"{text}: {reason:.200}", is_fault=is_fault
@@ -126,21 +127,40 @@ def _profile_columns(
 
 
 def list_score_findings(
-    model: TrainedModel, holdout: Holdout, scores: ClassScores, group_ids: ClusterIds | None
+    model: TrainedModel, holdout: Holdout, scores: ClassScores
 ) -> list[DataFinding]:
-    """`scores` are those that `model` gives the job's report rows, or NaN if it trained on one."""
+    """`scores` are those that `model` gives the job's report rows, or NaN if one is left out."""
     assert model.metrics is not None
     positive, negative = (item[~np.isnan(item)] for item in scores)
-    if group_ids is not None:
-        group_ids = group_ids[~np.isnan(np.concatenate(scores))]
-    shares = _measure_distinct_shares(model, holdout)
-    counts = [round(share * len(item)) for share, item in zip(shares, scores, strict=True)]
+    counts = _count_distinct_rows(model, holdout, (len(positive), len(negative)))
     results = [
-        *_check_auc(estimate_auc(positive, negative, group_ids), model.metrics, model.version),
+        # A wrong day would widen an interval of whole days until it covers the loss.
+        *_check_auc(estimate_auc(positive, negative), model.metrics, model.version),
         *_check_size(counts, model.metrics, model.version),
         *_check_alert_rates((positive, negative), model.metrics, model.version),
     ]
     return [DataFinding(kind=kind, text=text, is_fault=True) for kind, text in results]
+
+
+def is_comparison_possible(
+    model: TrainedModel, holdout: Holdout, is_report: Mask, is_compared: Mask
+) -> bool:
+    """Return whether the compared rows have the size of rule 1, and every recall of rule 2."""
+    assert model.metrics is not None
+    labels = holdout.labels
+    counts = int((is_compared & labels).sum()), int((is_compared & ~labels).sum())
+    legitimate_counts = counts[1], int((is_report & ~labels).sum())
+    if len(set(map(list_compared_rates, legitimate_counts))) > 1:
+        return False
+    distinct_counts = _count_distinct_rows(model, holdout, counts)
+    return not any(_check_size(distinct_counts, model.metrics, model.version))
+
+
+def _count_distinct_rows(
+    model: TrainedModel, holdout: Holdout, row_counts: tuple[int, int]
+) -> list[int]:
+    shares = _measure_distinct_shares(model, holdout)
+    return [round(share * count) for share, count in zip(shares, row_counts, strict=True)]
 
 
 def _measure_distinct_shares(model: TrainedModel, holdout: Holdout) -> list[float]:
@@ -172,7 +192,8 @@ def refuse_inverted_labels(source: str, findings: list[DataFinding]) -> None:
 
 def _check_auc(auc: Estimate, recorded: Metrics, version: int) -> Iterator[tuple[str, str]]:
     text = f"version {version} has AUC {auc.value:.3f} on it, but recorded {recorded.auc:.3f}"
-    if auc.high < recorded.auc - MAX_AUC_LOSS_SHARE * abs(recorded.auc - 0.5):
+    max_loss = MAX_AUC_LOSS_SHARE * abs(recorded.auc - 0.5)
+    if recorded.auc - auc.value > max(max_loss, MIN_AUC_STANDARD_ERRORS * auc.standard_error):
         if auc.high < 0.5 < recorded.auc:
             yield INVERTED_LABELS, f"{text}, so its labels seem inverted"
         else:
@@ -181,15 +202,17 @@ def _check_auc(auc: Estimate, recorded: Metrics, version: int) -> Iterator[tuple
 
 def _check_size(counts: list[int], recorded: Metrics, version: int) -> Iterator[tuple[str, str]]:
     histograms = recorded.positive_histogram, recorded.negative_histogram
-    required_counts = 0, MIN_KEPT_FALSE_POSITIVE_COUNT / ALERT_RATE
+    rates = {threshold.false_positive_rate for threshold in recorded.thresholds}
+    lost_rates = rates.intersection(COMPARED_RATES).difference(list_compared_rates(counts[1]))
     for index, name in enumerate(CLASS_NAMES):
         count, earlier_count = counts[index], sum(histograms[index])
         text = (
             f"it has {count:,} distinct {name} report rows, "
             f"against {earlier_count:,} for version {version}"
         )
-        if count < required_counts[index] and has_alert_threshold(recorded.thresholds):
-            yield "size", f"{text}, so it gives no threshold for {ALERT_RATE:.1%} false positives"
+        if index and lost_rates:
+            rate = 100 * min(lost_rates)
+            yield "size", f"{text}, so it gives no threshold for {rate:g}% false positives"
         elif count < min(earlier_count / MAX_SIZE_FACTOR, RECOMMENDED_REPORT_ROW_COUNTS[index]):
             yield "size", text
 

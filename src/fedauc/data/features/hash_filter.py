@@ -11,6 +11,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 FALSE_MATCH_RATE = 0.01
+# The share of a class's rows that occur twice in the held-out table estimates the share of new rows
+# that equal one of its unique rows by chance (Good-Turing). Members would lose those.
+MAX_CHANCE_MATCH_SHARE = 0.05
 
 
 class HashFilter(msgspec.Struct, frozen=True):
@@ -27,9 +30,24 @@ class HashFilter(msgspec.Struct, frozen=True):
             raise ValueError("prefix_bit_count must be from 1 to 32, and prefix_gaps hold uint32")
 
     def match_hashes(self, hashes: NDArray[np.uint64]) -> NDArray[np.bool_]:
-        stored = np.frombuffer(self.prefix_gaps, "<u4").cumsum(dtype=np.uint64)
-        prefixes = hashes >> np.uint64(64 - self.prefix_bit_count)
+        stored, prefixes = self._decode_prefixes(), hashes >> np.uint64(64 - self.prefix_bit_count)
         return np.asarray(stored.take(stored.searchsorted(prefixes), mode="clip") == prefixes)
+
+    def compute_false_match_rate(self, range_share: float = 1.0) -> float:
+        """Return the rate of matches among random hashes in the lowest `range_share` of all."""
+        prefix_count: int = math.ceil(range_share * 2**self.prefix_bit_count)
+        return int((self._decode_prefixes() < prefix_count).sum()) / prefix_count
+
+    def _decode_prefixes(self) -> NDArray[np.uint64]:
+        return np.frombuffer(self.prefix_gaps, "<u4").cumsum(dtype=np.uint64)
+
+
+def compute_excess_errors(match_count: int, expected_count: float) -> float:
+    """Return by how many standard errors `match_count` exceeds its expected value.
+
+    The square root of a Poisson count has a variance of about 1/4.
+    """
+    return 2 * (math.sqrt(match_count) - math.sqrt(expected_count))
 
 
 def create_hash_filter(hashes: NDArray[np.uint64]) -> HashFilter:

@@ -61,7 +61,9 @@ class Split(msgspec.Struct, frozen=True, omit_defaults=True):
     # uint64 hashes of the trained fraud rows, which reveal a false declaration of row identity.
     # Only the job's log record has them: see `create_member_spec`.
     trained_row_hashes: bytes = b""
-    has_member_rows: bool = False  # Set when the model is read from the log: see `Promotion`.
+    has_member_rows: bool = False  # Set when the model is read from the log: see `Job`.
+    # Of `bound_chance_match_share`, for a job without an `id_column`. No model has it.
+    chance_match_share: float | None = None
 
     def list_selecting_rules(self) -> list[SplitRule]:
         return [rule for rule in self.rules if rule.reference_fraction]

@@ -69,7 +69,11 @@ def profile_table(
             features, executor.map(find_typical_value, features), strict=True
         ):
             key = normalize_column_name(feature.column)
-            statistics.columns[key] = replace(statistics.columns[key], typical_value=value)
+            # The sample can miss a sparse column's values, but 0 means that the table has none.
+            count = statistics.columns[key].distinct_count or int(_has_values(batches, feature))
+            statistics.columns[key] = replace(
+                statistics.columns[key], typical_value=value, distinct_count=count
+            )
     has_label_f = any(label and "f" in list_label_spellings(batch, label) for batch in batches)
     return TableStatistics(statistics.row_count, statistics.columns, has_label_f)
 
@@ -186,6 +190,12 @@ def _compute_typical_numbers(cells: Values) -> list[float | None]:
         np.take_along_axis(cells, neighbors, axis=1).mean(axis=1, dtype=np.float64),
     )
     return [None if np.isnan(value) else value for value in values.tolist()]
+
+
+def _has_values(batches: Sequence[Batch], feature: Feature) -> bool:
+    if isinstance(feature, CategoricalFeature):
+        return not all(map(_is_missing, Column(batches, feature.column).merged_counts))
+    return any(np.isfinite(batch.parse_numbers(feature.column)[0]).any() for batch in batches)
 
 
 def _find_median(batches: Sequence[Batch], column: str) -> float | None:

@@ -16,7 +16,11 @@ from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.features.split import UNUSED_ROW_HASH, Split, SplitRule, mark_report_rows
 from fedauc.data.splitting.hashed_table import HashedTable
 from fedauc.data.splitting.member_rule import create_member_rule
-from fedauc.data.splitting.report_filter import create_report_filter, hash_inputs
+from fedauc.data.splitting.report_filter import (
+    bound_chance_match_share,
+    create_report_filter,
+    hash_inputs,
+)
 from fedauc.data.splitting.row_hashes import (
     Hashes,
     Mask,
@@ -136,6 +140,9 @@ def _mark_report_rows(holdout: Holdout) -> Mask:
 def _set_report_filter(holdout: SplitHoldout, is_report: Mask, classes: list[Mask]) -> SplitHoldout:
     parts = [(_hash_filter_keys(holdout, mask), is_report[mask]) for mask in classes]
     spec = replace(holdout.spec, report_filter=create_report_filter(holdout.spec, parts))
+    if spec.split and not spec.id_column:
+        split = replace(spec.split, chance_match_share=bound_chance_match_share(parts[0][0]))
+        spec = replace(spec, split=split)
     return dataclasses.replace(holdout, spec=spec)
 
 

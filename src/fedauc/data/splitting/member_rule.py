@@ -16,7 +16,10 @@ from fedauc.data.splitting.row_hashes import Mask, hash_rows
 
 
 def create_member_rule(rule: SplitRule) -> SplitRule:
-    """Return `rule` without the feature columns, which a member may lack or withhold."""
+    """Return `rule` with its first key only.
+
+    Another key could select a row whose copy in the table has the first key, and is reserved.
+    """
     if not rule.key_column:
         raise DataError("has_member_rows = true needs id_column, split_column or time_column")
     if not rule.reference_fraction:
@@ -24,7 +27,7 @@ def create_member_rule(rule: SplitRule) -> SplitRule:
             "has_member_rows = true needs a reference_fraction above 0, and report rows of both "
             f"classes in a split by {rule.describe_key()}"
         )
-    id_column = None if rule.time_column else rule.id_column
+    id_column = None if rule.split_column or rule.time_column else rule.id_column
     return replace(rule, columns=(), id_column=id_column, constant_columns=(), constant_hash=0)
 
 

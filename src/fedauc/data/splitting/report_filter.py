@@ -4,21 +4,17 @@ A row is recognized by its ID if the job has an `id_column`, and else by its enc
 report's legitimate rows are covered too if the larger filter is affordable.
 """
 
-import math
-
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.data.features.column_statistics import MIN_STANDARD_ERRORS
-from fedauc.data.features.hash_filter import FALSE_MATCH_RATE, HashFilter, create_hash_filter
+from fedauc.data.features.hash_filter import MAX_CHANCE_MATCH_SHARE as MAX_CHANCE_MATCH_SHARE
+from fedauc.data.features.hash_filter import HashFilter, compute_excess_errors, create_hash_filter
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.splitting.row_hashes import MAX_COPY_COUNT, mix_bits
 
-# The share of a class's rows that occur twice in the held-out table estimates the share of new rows
-# that equal one of its unique rows by chance (Good-Turing). Members would lose those.
-MAX_CHANCE_MATCH_SHARE = 0.05
 _BLOCK_ROW_COUNT = 256
 
 
@@ -80,12 +76,30 @@ def _compact_rows(rows: NDArray[np.float32], indexes: NDArray[np.intp]) -> NDArr
     return kept_rows
 
 
-def estimate_shared_count(match_count: int, sample_size: int, spec: FeatureSpec) -> int:
+def bound_chance_match_share(hashes: NDArray[np.uint64]) -> float:
+    """Bound the share of other rows whose inputs equal those of a row with one of `hashes`.
+
+    If no row of the table has a copy, 3 of its rows are the 95% limit.
+    """
+    counts = np.unique_counts(hashes).counts
+    return min(float(counts[counts > 1].sum() + 3) / len(hashes), MAX_CHANCE_MATCH_SHARE)
+
+
+def compute_sample_match_rate(sample_share: float, spec: FeatureSpec) -> float:
+    """Return the filter's rate of false matches in a member's sample of `sample_share` of a class.
+
+    With an `id_column`, the sample has the IDs with the lowest hashes (`encoding/sampling.py`).
+    """
+    assert spec.report_filter is not None
+    return spec.report_filter.compute_false_match_rate(sample_share if spec.id_column else 1.0)
+
+
+def estimate_shared_count(
+    match_count: int, sample_size: int, false_match_rate: float, spec: FeatureSpec
+) -> int:
     """Return how many of a sample's matches are report rows, or 0 if chance may explain them."""
-    rate = math.sqrt(2) * FALSE_MATCH_RATE  # The prefix length is rounded.
-    expected = sample_size * (rate if spec.id_column else rate + MAX_CHANCE_MATCH_SHARE)
-    # The square root of a Poisson count has a variance of about 1/4.
-    is_significant = 2 * (math.sqrt(match_count) - math.sqrt(expected)) >= MIN_STANDARD_ERRORS
+    expected = sample_size * (false_match_rate + (0 if spec.id_column else MAX_CHANCE_MATCH_SHARE))
+    is_significant = compute_excess_errors(match_count, expected) >= MIN_STANDARD_ERRORS
     return round(match_count - expected) if is_significant else 0
 
 

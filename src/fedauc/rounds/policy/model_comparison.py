@@ -7,19 +7,14 @@ import msgspec
 import numpy as np
 
 from fedauc.algorithms.comparison import ClassScores, Estimate, compare_auc, estimate_auc
-from fedauc.algorithms.thresholds import (
-    COMPARED_RATES,
-    MIN_KEPT_FALSE_POSITIVE_COUNT,
-    compute_recall,
-    is_recall_lost,
-)
+from fedauc.algorithms.thresholds import compute_recall, is_recall_lost, list_compared_rates
 from fedauc.data.features.spec import CategoricalFeature, FeatureSpec
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import FIRST_NATIVE_FORMAT_VERSION, JobStarted
 from fedauc.training.contract.interface import Snapshot
 from fedauc.training.holdout.evaluator import collect_report_scores
-from fedauc.training.holdout.optional_columns import list_needed_columns
+from fedauc.training.holdout.optional_columns import OptionalColumnEffects
 
 # The interval covers the sampling of rows. This covers the difference between two clean training
 # runs, which does not shrink with more rows (journal/decisions/promotion.md).
@@ -27,7 +22,9 @@ AUC_TOLERANCE = 0.002
 MAX_AUC_LOSS = 0.01  # However wide the interval of a small table is.
 SCORE_TOLERANCE = 1e-4  # The rounding of the same weights under two feature specs.
 SAMPLED_CHUNK_COUNT = 24  # On which the effect of the optional columns is measured.
+# The kinds of `Promotion.column_faults`, for the three lists of `OptionalColumnEffects`.
 OPTIONAL_COLUMN = "optional_column"
+SHIFTING_COLUMN, UNMEASURED_COLUMN = "shifting_column", "unmeasured_column"
 
 
 def list_promotion_chunks(job: JobStarted) -> list[bytes]:
@@ -51,13 +48,20 @@ def decide_promotion(
     """The last three arguments belong to the job's last version. It may run in another thread."""
     promotion = _compare_models(job, chunks, is_interface_unchanged, shard_scores, auc)
     spec, sample = job.feature_spec, [chunks[digest] for digest in _sample_chunks(job)]
-    arguments = job.model_settings, spec, snapshot.weights, sample, snapshot.ensemble
-    needed = list_needed_columns(*arguments) if sample else []
-    unneeded = [column for column in spec.optional_columns if column not in needed]
+    if not sample:
+        return promotion
+    effects = OptionalColumnEffects(
+        job.model_settings, spec, snapshot.weights, sample, snapshot.ensemble
+    )
+    faults = {
+        OPTIONAL_COLUMN: effects.list_needed_columns(),
+        SHIFTING_COLUMN: effects.list_shifting_columns(),
+        UNMEASURED_COLUMN: effects.list_unmeasured_columns(),
+    }
     return msgspec.structs.replace(
         promotion,
-        column_faults=[(OPTIONAL_COLUMN, column, 0) for column in needed],
-        unneeded_columns=unneeded if spec.optional_columns else msgspec.UNSET,
+        column_faults=[(kind, column, 0) for kind, columns in faults.items() for column in columns],
+        unneeded_columns=[c for c in spec.optional_columns if c not in faults[OPTIONAL_COLUMN]],
     )
 
 
@@ -108,16 +112,15 @@ def _compare_models(
 
 def _compare_recalls(baseline: ClassScores, scores: ClassScores) -> Iterator[str]:
     """The highest scores raise the alerts, but have almost no weight in the AUC."""
-    for rate in COMPARED_RATES:
-        if (count := int(rate * len(scores[1]))) >= MIN_KEPT_FALSE_POSITIVE_COUNT:
-            earlier = compute_recall(*baseline, count)
-            # The new model's threshold gets two standard errors of the two counts' difference.
-            bound = compute_recall(*scores, count + int(2 * math.sqrt(2 * count)))
-            if is_recall_lost(earlier, bound, len(scores[0])):
-                yield (
-                    f"the recall at {100 * rate:g}% false positives falls from {earlier:.3f} to "
-                    f"{compute_recall(*scores, count):.3f}"
-                )
+    for rate in list_compared_rates(len(scores[1])):
+        earlier = compute_recall(*baseline, count := int(rate * len(scores[1])))
+        # The new model's threshold gets two standard errors of the two counts' difference.
+        bound = compute_recall(*scores, count + int(2 * math.sqrt(2 * count)))
+        if is_recall_lost(earlier, bound, len(scores[0])):
+            yield (
+                f"the recall at {100 * rate:g}% false positives falls from {earlier:.3f} to "
+                f"{compute_recall(*scores, count):.3f}"
+            )
 
 
 def is_difference_acceptable(difference: Estimate) -> bool:

@@ -1,7 +1,7 @@
 """A job's last version replaces the promoted one only if five rules hold.
 
 1. Comparable: both models were scored on the same rows, which are enough. The AUC is above chance,
-   and the alerts newly need no optional column.
+   and the thresholds hold with and without each optional column.
 2. Not worse: neither the AUC nor the recall is lower on those rows.
 3. Control: the promoted model's AUC and alert rates on those rows match its record.
 4. Members agree: their rows and their findings do not contradict the held-out table.
@@ -12,12 +12,11 @@ So the client scores the report rows with that model, and submits the scores and
 `client/jobs/holdout_checks.py`. See journal/decisions/five-promotion-rules.md.
 """
 
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
-from fedauc.algorithms.thresholds import MAX_ALERT_RATE_FACTOR
-from fedauc.protocol.data_report import SHARED_ROWS, DataFinding, DataReport
+from fedauc.protocol.data_report import SHARED_ROWS, DataFinding
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.policy.absent_holders import describe_lost_share, find_absent_holders
 from fedauc.rounds.policy.member_agreement import (
@@ -25,7 +24,8 @@ from fedauc.rounds.policy.member_agreement import (
     check_recorded_aucs,
     find_differing_baseline,
 )
-from fedauc.rounds.policy.model_comparison import OPTIONAL_COLUMN, is_difference_acceptable
+from fedauc.rounds.policy.model_comparison import is_difference_acceptable
+from fedauc.rounds.policy.optional_columns import review_optional_columns
 from fedauc.rounds.policy.scored_version import SCORED_VERSION_COUNT
 from fedauc.rounds.state.member_evidence import (
     FindingKey,
@@ -82,26 +82,25 @@ def review_promotion(
         if isinstance(item, MembersReported) and item.job_id == job.job_id
         for name, report in item.reports.items()
     }
-    member_faults = _find_majority_faults(reports.values(), state)
+    member_faults = list_majority_findings(reports.values())
     earlier = reader.find_job(state.promoted_version).promotion if state.promoted_version else None
     # An operator who promoted a job despite a column's fault has accepted it while it lasts.
     accepted_keys = earlier.column_faults if earlier else []
-    accepted_columns = _list_accepted_columns(promotion, state, reader)
-    optional_keys = [key for key in promotion.column_faults if key[0] == OPTIONAL_COLUMN]
+    column_review = review_optional_columns(promotion, job, state, reader)
     absent_shares = find_absent_holders(record, job, reports, state, reader)
     objections = [
         *([] if job.spec.promote else ["the job has promote = false"]),
         # Rules 1 and 3.
         *(f"held-out table: {item.text}" for item in job.table_findings if item.is_fault),
-        *_describe_dependence([key[1] for key in optional_keys if key[1] not in accepted_columns]),
+        *column_review.objections,
         *([] if record.metrics.auc >= MIN_AUC else [f"the held-out AUC is below {MIN_AUC}"]),
         # Rule 2, beside `promotion.is_promoted`.
         *_check_accumulated_loss(promotion, job, reader),
-        # Rule 4. fedauc 0.3 stored the key of an accepted fault without its prefix.
+        # Rule 4.
         *(
             f"held-out table: {fault.text}"
-            for key, fault in member_faults.items()
-            if key not in accepted_keys and get_finding_key(fault) not in accepted_keys
+            for fault in member_faults
+            if not _is_fault_accepted(fault, accepted_keys)
         ),
         *check_member_auc(record, job, reader),
         *check_recorded_aucs(record, promotion, reader),
@@ -120,45 +119,25 @@ def review_promotion(
         is_promoted=promotion.is_promoted and not objections,
         is_unchanged=promotion.is_unchanged and not objections,
         reason="; ".join([*objections, promotion.reason]),
-        column_faults=[*member_faults, *optional_keys],
+        column_faults=[_get_fault_key(item, item.is_gross) for item in member_faults]
+        + column_review.faults,
         absent_members=list(absent_shares),
         has_member_rows=shared_count > MAX_SHARED_SHARE * sum(record.metrics.positive_histogram),
-        unneeded_columns=promotion.unneeded_columns
-        and [column for column in promotion.unneeded_columns if column not in accepted_columns],
+        unneeded_columns=column_review.unneeded_columns,
     )
     return msgspec.structs.replace(record, promotion=promotion)
 
 
-def _find_majority_faults(
-    reports: Collection[DataReport], state: ModelState
-) -> dict[FindingKey, DataFinding]:
-    return {
-        (f"member_{item.kind}", item.column, item.direction): item
-        for item in list_majority_findings(reports)
-        # Only a promoted model can show that members' values beyond the table's range are harmless.
-        if item.is_fault or (item.kind == "scale" and not state.promoted_version)
-    }
+def _get_fault_key(finding: DataFinding, is_gross: bool) -> FindingKey:
+    """The acceptance of a moderate difference does not cover a gross one."""
+    prefix = "member" if is_gross else "moderate_member"
+    return f"{prefix}_{finding.kind}", finding.column, finding.direction
 
 
-def _list_accepted_columns(
-    promotion: Promotion, state: ModelState, reader: RecordReader
-) -> set[str]:
-    """Return the optional columns that the promoted model or a predecessor was measured to need."""
-    if not state.promoted_version or promotion.unneeded_columns is msgspec.UNSET:
-        return set()
-    earlier = reader.find_job(state.promoted_version)
-    if earlier.promotion is None or earlier.promotion.unneeded_columns is msgspec.UNSET:
-        return set()
-    spec = reader.read_description(earlier).feature_spec
-    return set(spec.optional_columns).difference(earlier.promotion.unneeded_columns)
-
-
-def _describe_dependence(columns: list[str]) -> Iterator[str]:
-    if names := ", ".join(map(repr, columns)):
-        yield (
-            f"at a bank without the optional {names:.200}, the alert rate would change by a factor "
-            f"of {MAX_ALERT_RATE_FACTOR:g} or more"
-        )
+def _is_fault_accepted(finding: DataFinding, accepted_keys: list[FindingKey]) -> bool:
+    """fedauc 0.3 stored the key of an accepted fault without its prefix."""
+    keys = [_get_fault_key(finding, is_gross) for is_gross in (True, finding.is_gross)]
+    return any(key in accepted_keys for key in [*keys, get_finding_key(finding)])
 
 
 def _check_accumulated_loss(

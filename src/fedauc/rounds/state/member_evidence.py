@@ -54,8 +54,9 @@ def list_majority_findings(
                     text=f"at {len(group):,} of {voter_count:,} members, {text}"[
                         :MAX_FINDING_LENGTH
                     ],
-                    is_fault=2 * sum(finding.is_gross for finding in group) > voter_count,
+                    is_fault=True,
                     direction=direction,
+                    is_gross=2 * sum(finding.is_gross for finding in group) > voter_count,
                 )
             )
     return findings

@@ -256,5 +256,5 @@ def _restore_split(job: JobDescription, has_member_rows: bool) -> FeatureSpec:
         split = get_split(spec, settings["split_column"], fraction)
     if split and not split.table_digest:
         split = replace(split, file_digest=job.table_digests.get("holdout", ""))
-    split = split and replace(split, has_member_rows=has_member_rows)
+    split = split and replace(split, has_member_rows=has_member_rows, chance_match_share=None)
     return replace(spec, split=split)

@@ -1,9 +1,14 @@
-"""Measures whether a model's thresholds also hold at a bank that lacks its optional columns."""
+"""Measures whether a model's thresholds hold both with and without its optional columns.
+
+The thresholds come from the held-out table's mixture of rows. At a bank, all live rows may lack a
+column, or all may have one that the table has only for its newest days.
+"""
 
 from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.model import FloatArray, ModelSettings, compute_precise_scores
@@ -12,48 +17,103 @@ from fedauc.data.features.spec import FeatureSpec
 from fedauc.training.contract.imputation import list_optional_inputs
 from fedauc.training.holdout.chunks import Part, decode_part
 from fedauc.trees.ensemble import decode_ensemble
+from fedauc.trees.used_columns import list_used_columns
 
 MAX_SUBSET_COUNT = 16  # Bounds the scoring passes: further optional columns share a subset.
 MIN_ALERT_COUNT = 50  # A third of this count is over four standard errors below it.
+MIN_MEASURED_ROW_COUNT = 2 * MIN_ALERT_COUNT
+# If more rows have a column and alert a third as often, `list_needed_columns` finds it.
+MAX_PARTIAL_SHARE = 0.75
 
 
-def list_needed_columns(
-    settings: ModelSettings,
-    spec: FeatureSpec,
-    weights: bytes,
-    chunks: Sequence[bytes],
-    ensemble: bytes = b"",
-) -> list[str]:
-    """Return the optional columns that the alert rate of the legitimate rows depends on."""
-    rows = np.concatenate([decode_part(chunks, part, spec.input_width)[1] for part in Part])
-    alert_count = max(MIN_ALERT_COUNT, int(ALERT_RATE * len(rows)))
-    if len(rows) < 2 * alert_count:
-        return []
-    model, vector = create_spec_model(settings, spec), np.frombuffer(weights, np.float32)
-    rules = decode_ensemble(ensemble) if ensemble else None
+class OptionalColumnEffects:
+    """The scores of the legitimate rows in `chunks`, with and without optional columns."""
 
-    def compute_scores(inputs: FloatArray) -> FloatArray:
-        network_scores = compute_precise_scores(model, vector, inputs)
-        return rules.compute_scores(inputs, network_scores) if rules else network_scores
+    def __init__(
+        self,
+        settings: ModelSettings,
+        spec: FeatureSpec,
+        weights: bytes,
+        chunks: Sequence[bytes],
+        ensemble: bytes = b"",
+    ) -> None:
+        self._spec, self._model = spec, create_spec_model(settings, spec)
+        self._weights = np.frombuffer(weights, np.float32)
+        self._rules = decode_ensemble(ensemble) if ensemble else None
+        parts = [decode_part(chunks, part, spec.input_width)[1] for part in Part]
+        self._rows = np.concatenate(parts)
+        self._scores = self._compute_scores(self._rows)
+        used_columns = list_used_columns(settings, spec, weights, self._rules)
+        columns = (name for name in spec.column_names if name in spec.optional_columns)
+        self._presence_masks = {
+            column: ~inputs.find_missing_rows(self._rows)
+            for column, inputs in zip(columns, list_optional_inputs(spec), strict=True)
+            if column in used_columns
+        }
 
-    scores = compute_scores(rows)
-    threshold = np.sort(scores)[-alert_count]
+    def list_unmeasured_columns(self) -> list[str]:
+        """Return the columns that the model uses, and that too few rows have."""
+        masks = self._presence_masks.items()
+        return [column for column, mask in masks if mask.sum() < MIN_MEASURED_ROW_COUNT]
 
-    def changes_alert_rate(subset: tuple[str, ...]) -> bool:
-        clear_optional_inputs(replace(spec, optional_columns=subset), cleared := rows.copy())
-        low, high = sorted(
-            int((values >= threshold).sum()) for values in (scores, compute_scores(cleared))
-        )
+    def list_needed_columns(self) -> list[str]:
+        """Return the columns on which the alert rate of all rows depends."""
+        if len(self._rows) < MIN_MEASURED_ROW_COUNT:
+            return []
+
+        def changes_alert_rate(subset: tuple[str, ...]) -> bool:
+            return self._has_other_alert_rate(self._scores, self._compute_cleared_scores(subset))
+
+        columns = self._spec.optional_columns
+        subsets = [columns[start::MAX_SUBSET_COUNT] for start in range(MAX_SUBSET_COUNT)]
+        needed = [c for subset in subsets if subset and changes_alert_rate(subset) for c in subset]
+        # Columns that are not needed separately may be needed together.
+        others = tuple(column for column in columns if column not in needed)
+        if others and others not in subsets and changes_alert_rate(others):
+            return list(columns)
+        return needed
+
+    def list_shifting_columns(self) -> list[str]:
+        """Return the columns that only some rows have, and that give those another alert rate.
+
+        Such rows have too few alerts to count. So their scores' shift is measured at a higher rate,
+        and applied to all rows. The columns are cleared together, because several that begin on
+        one day share one shift.
+        """
+        masks = {
+            column: mask
+            for column, mask in self._presence_masks.items()
+            if MIN_MEASURED_ROW_COUNT <= mask.sum() < MAX_PARTIAL_SHARE * len(mask)
+        }
+        if not masks:
+            return []
+        scores, cleared_scores = self._scores, self._compute_cleared_scores(tuple(masks))
+
+        def shifts_alert_rate(mask: NDArray[np.bool_]) -> bool:
+            rate = np.clip(MIN_ALERT_COUNT / min(mask.sum(), (~mask).sum()), ALERT_RATE, 0.5)
+            with_shift, without_shift = (
+                np.quantile(scores[rows], 1 - rate) - np.quantile(cleared_scores[rows], 1 - rate)
+                for rows in (mask, ~mask)
+            )
+            shift, share = with_shift - without_shift, mask.mean()
+            return self._has_other_alert_rate(scores + (1 - share) * shift, scores - share * shift)
+
+        return [column for column, mask in masks.items() if shifts_alert_rate(mask)]
+
+    def _has_other_alert_rate(self, first: FloatArray, second: FloatArray) -> bool:
+        index = -max(MIN_ALERT_COUNT, int(ALERT_RATE * len(self._scores)))
+        threshold = np.partition(self._scores, index)[index]
+        low, high = sorted(int((scores >= threshold).sum()) for scores in (first, second))
         return high >= MAX_ALERT_RATE_FACTOR * low
 
-    columns = spec.optional_columns
-    subsets = [columns[start::MAX_SUBSET_COUNT] for start in range(MAX_SUBSET_COUNT)]
-    needed = [c for subset in subsets if subset and changes_alert_rate(subset) for c in subset]
-    # Columns that are not needed separately may be needed together.
-    others = tuple(column for column in columns if column not in needed)
-    if others and others not in subsets and changes_alert_rate(others):
-        return list(columns)
-    return needed
+    def _compute_cleared_scores(self, columns: tuple[str, ...]) -> FloatArray:
+        rows = self._rows.copy()
+        clear_optional_inputs(replace(self._spec, optional_columns=columns), rows)
+        return self._compute_scores(rows)
+
+    def _compute_scores(self, rows: FloatArray) -> FloatArray:
+        scores = compute_precise_scores(self._model, self._weights, rows)
+        return self._rules.compute_scores(rows, scores) if self._rules else scores
 
 
 def clear_optional_inputs(spec: FeatureSpec, rows: FloatArray) -> None:
