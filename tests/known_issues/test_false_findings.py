@@ -4,12 +4,12 @@ import pytest
 
 from fedauc.protocol.data_report import SHARED_ROWS, DataFinding
 from tests.rounds.harness import System
-from tests.rounds.job_steps import report_data, set_ceilings
-from tests.rounds.promotions import finish_with_promotion, start_job
+from tests.rounds.job_steps import finish_job, report_data, set_ceilings
+from tests.rounds.promotions import start_job
 
 
 def is_marked_as_shared(findings):
-    """Return `Promotion.has_member_rows`, which makes a job on a newer table start cold.
+    """Return `Job.has_member_rows`, which makes a job on a newer table start cold.
 
     No member holds a report row. Member 0 of 20 reports `findings`, and the others report none.
     """
@@ -18,7 +18,8 @@ def is_marked_as_shared(findings):
     start_job(system)
     for member in system.members:
         report_data(member, findings=[] if member.index else findings)
-    return finish_with_promotion(system, range(20)).has_member_rows
+    finish_job(system, range(20))
+    return system.get_status().job.has_member_rows
 
 
 def test_job_without_findings_allows_warm_starts():

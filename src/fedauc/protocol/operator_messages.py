@@ -46,7 +46,6 @@ class Promotion(msgspec.Struct, frozen=True):
     absent_members: list[str] = []  # The promoted job's `large_holders` that this job lacked.
     # Optional columns on which the alerts have never depended. 0.3.0 did not measure that.
     unneeded_columns: list[str] | msgspec.UnsetType = msgspec.UNSET
-    has_member_rows: bool = False  # Members found the report's fraud rows in their own files.
     # A copy of `outcome` for the JSON output, which has no properties.
     encoded_outcome: str = msgspec.field(default="", name="outcome")
 
@@ -102,6 +101,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     is_new_data_expected: bool = False  # Most members reported `has_new_data`.
     promotion: Promotion | None = None  # Set when the job finishes.
     is_trial: bool = False  # The job file has `promote = false`.
+    has_member_rows: bool = False  # Members found report rows of it or an ancestor in their files.
     large_holders: dict[str, float] = {}  # Their shares of the fraud rows. Set when the job ends.
     revoked_members: list[str] = []  # Those that were revoked, or left the model, during the job.
     evaluated_version: int | None = None  # Set if the job is an evaluation, which is a trial.

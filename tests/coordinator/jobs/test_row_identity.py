@@ -1,8 +1,8 @@
 """Warm starts on replica processes, with and without a declared row identity."""
 
 import asyncio
-from dataclasses import replace
 from contextlib import closing
+from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
@@ -104,14 +104,14 @@ def test_table_that_is_sampled_anew_from_the_members_starts_warm_only_with_reser
             client.promote_version(job.last_version)
             return client.get_job_report(), sample
 
-        assert run_job()[0].job.promotion.has_member_rows
+        assert run_job()[0].job.has_member_rows
         (finding,) = (item for item in run_job()[0].table_findings if item.kind == "cold_start")
         assert finding.text.endswith("set has_member_rows = true")
         for consent_path in tmp_path.rglob(CONSENT_FILE):
             extend_consent(consent_path.parent, columns=["event_time"])
         assert run_job(has_member_rows=True)[0].job.parent_version is None
         report, sample = run_job(has_member_rows=True)
-        assert report.job.parent_version == 3 and not report.job.promotion.has_member_rows
+        assert report.job.parent_version == 3 and not report.job.has_member_rows
         models = client.get_model(3), client.get_model(4)
 
     untrained = evaluate_model(models[1], rows)

@@ -74,6 +74,15 @@ def test_model_whose_alerts_need_an_optional_column_needs_one_manual_promotion(s
     assert run_alert_job(system, optional_columns=("b",)).is_promoted
 
 
+def test_promotion_of_an_overridden_job_accepts_its_optional_column(system):
+    start_job(system, optional_columns=("b",))
+    system.run_until_idle()
+    promote_version(system, 8, "override")
+    assert "an operator promoted" in finish_with_promotion(system).reason
+    promote_version(system, 16, "accept")
+    assert run_alert_job(system, optional_columns=("b",)).is_promoted
+
+
 def test_optional_column_that_hardly_changes_the_alerts_meets_no_objection(system):
     promotion = run_alert_job(
         system, features=FEATURES * np.float32([1, 0.05]), optional_columns=("b",)

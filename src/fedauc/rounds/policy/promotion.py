@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
-from fedauc.protocol.data_report import SHARED_ROWS, DataFinding
+from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.policy.absent_holders import describe_lost_share, find_absent_holders
 from fedauc.rounds.policy.member_agreement import (
@@ -29,7 +29,6 @@ from fedauc.rounds.policy.optional_columns import review_optional_columns
 from fedauc.rounds.policy.scored_version import SCORED_VERSION_COUNT
 from fedauc.rounds.state.member_evidence import (
     FindingKey,
-    count_affected_rows,
     get_finding_key,
     list_majority_findings,
 )
@@ -38,7 +37,6 @@ from fedauc.rounds.state.record_reader import CopiedRecordReader, RecordReader
 from fedauc.rounds.state.records import JobStarted, MembersReported, Record, VersionCommitted
 
 MIN_AUC = 0.55
-MAX_SHARED_SHARE = 0.05  # Of the report's fraud rows, in members' files. Fewer barely move the AUC.
 MAX_LISTED_OBJECTIONS = 3
 
 
@@ -107,11 +105,6 @@ def review_promotion(
         # Rule 5.
         *(describe_lost_share(name, *shares) for name, shares in absent_shares.items()),
     ]
-    ceilings = {member.name: member.row_ceilings for member in state.roster}
-    shared_count = sum(
-        count_affected_rows(report, SHARED_ROWS, ceilings.get(name))
-        for name, report in reports.items()
-    )
     if (unlisted_count := len(objections) - MAX_LISTED_OBJECTIONS) > 0:
         objections[MAX_LISTED_OBJECTIONS:] = [f"{unlisted_count} more objections"]
     promotion = msgspec.structs.replace(
@@ -122,7 +115,6 @@ def review_promotion(
         column_faults=[_get_fault_key(item, item.is_gross) for item in member_faults]
         + column_review.faults,
         absent_members=list(absent_shares),
-        has_member_rows=shared_count > MAX_SHARED_SHARE * sum(record.metrics.positive_histogram),
         unneeded_columns=column_review.unneeded_columns,
     )
     return msgspec.structs.replace(record, promotion=promotion)

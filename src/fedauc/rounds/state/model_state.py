@@ -39,6 +39,7 @@ from fedauc.rounds.state.records import (
     VersionRecord,
     compute_digest,
 )
+from fedauc.rounds.state.shared_rows import SharedRowTally, create_tally
 from fedauc.rounds.state.spilled_list import SpilledList, create_spilled_field
 
 
@@ -72,6 +73,7 @@ class JobState(msgspec.Struct):
     pool_indexes: dict[int, int] = {}  # The log index of each version in its pool.
     report_indexes: list[int] = []  # Those of its `MembersReported`.
     members_with_new_data: set[str] = set()
+    shared_rows: SharedRowTally = msgspec.field(default_factory=SharedRowTally)
 
 
 class ModelState(msgspec.Struct):
@@ -126,6 +128,10 @@ class ModelState(msgspec.Struct):
             if index < len(jobs) and jobs[index].job_id == job_id:
                 return jobs[index]
         return next(job for job in chain(self.unstarted_jobs, self.jobs) if job.job_id == job_id)
+
+    def find_job(self, version: int) -> Job:
+        """Return the job of a committed `version`."""
+        return self.jobs[bisect_left(self.jobs, version, key=lambda job: job.last_version)]
 
     def list_jobs(self) -> list[Job]:
         return [*self.jobs, *self.queue.values(), *self.unstarted_jobs]
@@ -201,7 +207,7 @@ class ModelState(msgspec.Struct):
         elif self.is_busy():
             return False
         else:
-            self._start_job(self._create_job(record))
+            self._start_job(self._create_job(record), record)
         if not record.evaluation:  # The next job can still reuse the newest table.
             self.chunk_indexes = (
                 dict(record.chunk_indexes) if isinstance(record, JobStarted | JobQueued) else {}
@@ -218,13 +224,14 @@ class ModelState(msgspec.Struct):
                 queued = self.queue.pop(record.job_id)
                 job = replace(self._create_job(record), submit_index=queued.submit_index)
                 self._start_job(
-                    replace(job, submitted_at=queued.submitted_at, author=queued.author)
+                    replace(job, submitted_at=queued.submitted_at, author=queued.author), record
                 )
             case MembersReported() if running_job and running_job.job_id == record.job_id:
                 job_state.members_with_new_data.update(
                     name for name, report in record.reports.items() if report.has_new_data
                 )
                 job_state.report_indexes.append(self.applied_index)
+                job_state.shared_rows.add_reports(record.reports, self.roster)
                 self._update_job()
             case VersionPromoted():
                 self._add_manual_promotion(record)
@@ -287,9 +294,12 @@ class ModelState(msgspec.Struct):
             ignored_columns=record.feature_spec.ignored_columns,
         )
 
-    def _start_job(self, job: Job) -> None:
+    def _start_job(self, job: Job, record: JobDescription) -> None:
+        if job.parent_version and 0 < job.parent_version <= self.version:
+            job = replace(job, has_member_rows=self.find_job(job.parent_version).has_member_rows)
         self.jobs.append(replace(job, started_at=job.advanced_at))
-        self.job_state = JobState(snapshot_index=self.applied_index)
+        tally = create_tally(record.feature_spec)
+        self.job_state = JobState(snapshot_index=self.applied_index, shared_rows=tally)
 
     def _add_version(self, record: VersionRecord, digest: bytes) -> None:
         if (record.version, record.parent_digest) != (self.version + 1, self.digest):
@@ -313,6 +323,8 @@ class ModelState(msgspec.Struct):
             advanced_at=record.created_at,
             holdout_auc=record.metrics.auc,
             holdout_recall=record.metrics.recall_at_0_1_percent,
+            has_member_rows=self.jobs[-1].has_member_rows
+            or job_state.shared_rows.is_table_shared(sum(record.metrics.positive_histogram)),
             is_new_data_expected=2 * len(job_state.members_with_new_data) > record.member_count,
         )
         if record.snapshot.is_final:
@@ -327,7 +339,12 @@ class ModelState(msgspec.Struct):
             and not was_overtaken
             and self._is_overridden(promotion, record.format_version)
         ):
-            promotion = Promotion(False, self._describe_override())
+            promotion = Promotion(  # An operator who promotes the version accepts its faults.
+                False,
+                self._describe_override(),
+                column_faults=promotion.column_faults,
+                unneeded_columns=promotion.unneeded_columns,
+            )
         self._end_job(state="finished", promotion=promotion)
         if promotion and promotion.is_promoted:
             self.promoted_version, self.promotion_index = record.version, self.applied_index

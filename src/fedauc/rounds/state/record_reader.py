@@ -1,6 +1,5 @@
 """Reads one model's records back from the log. Any method may raise `EntryUnavailableError`."""
 
-import bisect
 import math
 from collections.abc import Callable, Generator, Iterable
 from contextlib import suppress
@@ -61,8 +60,7 @@ class RecordReader:
 
     def find_job(self, version: int) -> Job:
         """Return the job of a committed `version`."""
-        jobs = self._state.jobs
-        return jobs[bisect.bisect_left(jobs, version, key=lambda job: job.last_version)]
+        return self._state.find_job(version)
 
     def read_record(self, index: int) -> DecodedRecord | None:
         return decode_record(self._log.read_entry(index))
@@ -184,7 +182,7 @@ class RecordReader:
             version,
             job.settings["name"],
             job.settings["label"],
-            _restore_split(job, bool(summary.promotion and summary.promotion.has_member_rows)),
+            _restore_split(job, summary.has_member_rows),
             job.model_settings,
             weights,
             record.metrics,
