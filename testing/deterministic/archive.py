@@ -8,15 +8,22 @@ class SimulatedArchive:
         self.objects: dict[int, bytes] = {}
         self.outage_end_time = 0.0
         self.failure_probability = 0.0
+        self.request_seconds = 0.0
+        self.request_count = 0
+        self.excluded_machines: set[int] = set()  # They cannot reach it.
+        self.is_read_only = False
         self._scheduler = scheduler
 
     def create_object(self, index: int, content: bytes) -> bool:
+        if self.is_read_only:
+            raise OSError("simulated refusal of a write")
         is_absent = not self.has_object(index)
         self.objects.setdefault(index, content)
         self._draw_failure()
         return is_absent
 
     def read_object(self, index: int) -> bytes | None:
+        self.request_count += 1
         self._draw_failure()
         return self.objects.get(index)
 

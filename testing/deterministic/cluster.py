@@ -262,11 +262,16 @@ class ReplicaProcess(Process):
                 source.execute_action(answer_fetch, source_index, task)
 
         def call_archive(task: ArchiveTask) -> None:
+            archive = cluster.archives[task.url]
+            request_count = archive.request_count
             try:
-                outcome = task.handle_result, task.execute(cluster.archives[task.url])
+                if self.machine_index in archive.excluded_machines:
+                    raise OSError("simulated archive failure")
+                outcome = task.handle_result, task.execute(archive)
             except OSError as error:
                 outcome = task.handle_failure, str(error)
-            scheduler.call_later(cluster.draw_delay_seconds(), finish_task, *outcome)
+            seconds = (archive.request_count - request_count) * archive.request_seconds
+            scheduler.call_later(seconds + cluster.draw_delay_seconds(), finish_task, *outcome)
 
         if isinstance(task, ArchiveTask):
             scheduler.call_later(cluster.draw_delay_seconds(), call_archive, task)

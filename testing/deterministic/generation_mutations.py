@@ -72,7 +72,7 @@ def _trust_any_log(original: Any, transfer: Transfer, *arguments: object) -> Non
 
 
 def _archive_in_background(original: Any, leader: Leader) -> int:
-    return leader.majority_index
+    return leader._get_majority_end()
 
 
 def _create_mutation(target: object, method_name: str, replacement: Any) -> Mutation:

@@ -131,11 +131,11 @@ def test_leader_whose_reads_wait_for_the_archive_is_replaced():
     cluster, confirmations = ScriptedCluster(3, archive_url=URL), []
     leader = cluster.find_leader()
     term = leader.log.get_status().term
-    cluster.archives[URL].outage_end_time = cluster.scheduler.now + 8
+    cluster.archives[URL].excluded_machines = {leader.machine_index}
     request_read(leader, confirmations)
     cluster.scheduler.run_for(1)
     assert "reads wait for the archive: simulated" in leader.log.get_status().detail
-    cluster.scheduler.run_for(12)
+    cluster.scheduler.run_for(7)
     assert not confirmations
     assert cluster.find_leader().log.get_status().term > term
     request_read(cluster.find_leader(), confirmations)

@@ -2,12 +2,14 @@
 
 A write finds that out by a conflict. `ReadFence` does so for reads, by the order of requests alone.
 `SuccessorSearch` only shortens the time until old replicas and their members follow the successor.
+`ArchiveProbe` tells a leader that waits for the archive whether a follower would wait too.
 """
 
 from collections import deque
 from collections.abc import Callable
 from functools import partial
 
+from fedauc.replication.consensus.archive_requests import SLOW_REQUEST_SECONDS, ArchiveRequests
 from fedauc.replication.consensus.state import ReplicaState
 from fedauc.replication.contract import archive
 from fedauc.replication.contract.archive import ArchiveEnd, ArchiveStore, ArchiveTask
@@ -23,29 +25,26 @@ class ReadFence:
     """
 
     def __init__(self, state: ReplicaState, url: str) -> None:
-        self.error = ""  # Of the last check.
-        self._state, self._url = state, url
+        self.requests = ArchiveRequests(state, url)
+        self._store = state.store
         self._unchecked_reads: list[Callable[[], None]] = []
         self._checked_reads: deque[tuple[int, list[Callable[[], None]]]] = deque()  # By end index.
-        self._is_task_open = False
-        self._retry_time = 0.0
 
     @property
-    def has_reads(self) -> bool:
-        return bool(self._unchecked_reads or self._checked_reads)
+    def is_log_outdated(self) -> bool:
+        """Whether a read waits for an entry that another leader has archived."""
+        return bool(self._checked_reads) and self._checked_reads[-1][0] > self._store.last_index
 
     def add_read(self, callback: Callable[[], None]) -> None:
         self._unchecked_reads.append(callback)
 
     def take_task(self) -> ArchiveTask | None:
-        if self._is_task_open or not self._unchecked_reads or self._state.now < self._retry_time:
+        if not (self._unchecked_reads and self.requests.is_ready):
             return None
-        self._is_task_open, commit_index = True, self._state.store.commit_index
-        return ArchiveTask(
-            self._url,
+        commit_index = self._store.commit_index
+        return self.requests.create_task(
             lambda store: _find_later_index(store, commit_index),
             partial(self._handle_end, len(self._unchecked_reads)),
-            self._handle_failure,
         )
 
     def pop_confirmed_reads(self, archived_index: int) -> list[Callable[[], None]]:
@@ -57,11 +56,31 @@ class ReadFence:
     def _handle_end(self, read_count: int, end_index: int) -> None:
         self._checked_reads.append((end_index, self._unchecked_reads[:read_count]))
         del self._unchecked_reads[:read_count]
-        self._is_task_open, self.error = False, ""
 
-    def _handle_failure(self, error: str) -> None:
-        self._is_task_open, self.error = False, error
-        self._retry_time = self._state.now + self._state.election_timeout_seconds
+
+class ArchiveProbe:
+    """A follower's requests to the archive, for as long as its leader waits for that."""
+
+    def __init__(self, state: ReplicaState) -> None:
+        self._state, self._requests = state, ArchiveRequests(state, state.generation.archive_url)
+        self._success_time: float | None = None
+
+    @property
+    def duration_seconds(self) -> float | None:
+        """Of a request, or None unless the last one succeeded."""
+        has_succeeded = self._success_time is not None and not self._requests.error
+        return self._requests.duration_seconds if has_succeeded else None
+
+    def take_task(self) -> ArchiveTask | None:
+        state, success_time = self._state, self._success_time
+        is_due = success_time is None or state.now - success_time >= SLOW_REQUEST_SECONDS
+        if not (is_due and self._requests.is_ready):
+            return None
+        index = state.store.commit_index
+        return self._requests.create_task(lambda store: store.has_object(index), self._handle_end)
+
+    def _handle_end(self, has_object: bool) -> None:
+        self._success_time = self._state.now
 
 
 class SuccessorSearch:

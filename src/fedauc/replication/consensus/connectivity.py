@@ -1,8 +1,9 @@
 """Determines which replicas can win an election, so that a leader resigns only to those.
 
-Followers do not otherwise exchange messages. While a replica is impaired, it and the replicas
-within two hops send probes. Probes change no term, crash vector or log, so safety does not depend
-on them. Two replicas are *linked* if each receives the other's probes and neither disk is slow.
+Followers do not otherwise exchange messages. While a replica is impaired, or a leader waits for
+the archive, it and the replicas within two hops send probes. Probes change no term, crash vector
+or log, so safety does not depend on them.
+Two replicas are *linked* if each receives the other's probes and neither disk is slow.
 
 Any two majorities intersect, so a leader and an electable replica are linked or have a linked peer
 in common. A handover therefore needs at most one intermediate leader.
@@ -29,14 +30,14 @@ class Connectivity:
     def handle_probe(self, peer_id: int, message: Message, probe: Probe) -> None:
         self._probes[peer_id], self._messages[peer_id] = probe, (self._state.now, message)
 
-    def handle_tick(self) -> None:
+    def handle_tick(self, awaits_archive: bool) -> None:
         state = self._state
         for peer_id, (arrival_time, _) in list(self._messages.items()):
             if state.now - arrival_time > self._lifetime_seconds:
                 del self._probes[peer_id], self._messages[peer_id]
         if not state.impairment:
             self._unimpaired_time = state.now
-        probe = self._create_probe()
+        probe = self._create_probe(awaits_archive or bool(state.impairment))
         interval_seconds = state.election_timeout_seconds / HEARTBEATS_PER_TIMEOUT
         if probe and (probe != self._sent_probe or state.now - self._send_time >= interval_seconds):
             self._sent_probe, self._send_time = probe, state.now
@@ -66,10 +67,10 @@ class Connectivity:
             successor_ids.update(self._probes[peer_id].successor_ids)
         return bool(successor_ids - {leader_id})
 
-    def _create_probe(self) -> Probe | None:
-        """Return None if no impaired replica is within `_MAX_HOP_COUNT` hops."""
+    def _create_probe(self, may_resign: bool) -> Probe | None:
+        """Return None if no replica that may resign is within `_MAX_HOP_COUNT` hops."""
         hop_counts = [probe.hop_count + 1 for probe in self._probes.values()]
-        hop_count = 0 if self._state.impairment else min(hop_counts, default=_MAX_HOP_COUNT + 1)
+        hop_count = 0 if may_resign else min(hop_counts, default=_MAX_HOP_COUNT + 1)
         if hop_count > _MAX_HOP_COUNT:
             return None
         heard_ids = self._list_heard_peers()

@@ -4,6 +4,7 @@ A response never waits for the disk, so a slow sync cannot look like a dead repl
 only what is durable, and another response follows when the sync completes.
 """
 
+from fedauc.replication.consensus.archive_watch import ArchiveProbe
 from fedauc.replication.consensus.messages import AppendRejection, AppendRequest, AppendResponse
 from fedauc.replication.consensus.quorum import Trust
 from fedauc.replication.consensus.state import ReplicaState
@@ -18,6 +19,8 @@ class Follower:
         self._leader_id = leader_id
         self.matched_index = 0
         self.recovery_index: int | None = None
+        self.archive_probe: ArchiveProbe | None = None
+        self._majority_index = 0
         self._round_number = 0
         self._durable_round_number = 0  # The last round whose term and crash vector are on disk.
         self._reported: tuple[int, int, Trust] | None = None
@@ -25,7 +28,10 @@ class Follower:
 
     @property
     def is_leader_stalled(self) -> bool:
-        """Whether the leader has long neither committed what is stored here nor sent the rest."""
+        """Whether the leader has long neither replicated what is stored here nor sent the rest.
+
+        A wait for the archive is no stall, because a successor may have to wait as well.
+        """
         return self.stalled_seconds >= TIMEOUTS.stall_seconds
 
     @property
@@ -38,6 +44,8 @@ class Follower:
         self._round_number = max(self._round_number, request.round_number)
         if request.recovery_index is not None:
             self.recovery_index = request.recovery_index
+        if request.awaits_archive != bool(self.archive_probe):
+            self.archive_probe = ArchiveProbe(self._state) if request.awaits_archive else None
         index, term = request.previous_index, request.previous_term
         is_match = self._compare_entry(index, term)
         if is_match is False or (is_match is None and not request.entries):
@@ -67,10 +75,12 @@ class Follower:
             is_match = True
         if is_match:
             self.matched_index = max(self.matched_index, index)
-        commit_index = min(request.commit_index, self.matched_index)
-        if commit_index > store.commit_index or not self._is_waiting_for_leader(request):
+        majority_index = min(request.majority_index, self.matched_index)
+        has_advanced = majority_index > max(self._majority_index, store.commit_index)
+        if has_advanced or not self._is_waiting_for_leader(request):
             self._progress_time = self._state.now
-        store.commit_index = max(store.commit_index, commit_index)
+        self._majority_index = max(self._majority_index, majority_index)
+        store.commit_index = max(store.commit_index, min(request.commit_index, self.matched_index))
         self._reported = None
         return None
 
@@ -90,7 +100,12 @@ class Follower:
         report = (durable_index, self._durable_round_number, state.trust)
         if report != self._reported:
             self._reported, self._report_time = report, state.now
-            response = AppendResponse(self.matched_index, durable_index, self._durable_round_number)
+            response = AppendResponse(
+                self.matched_index,
+                durable_index,
+                self._durable_round_number,
+                self.archive_probe.duration_seconds if self.archive_probe else None,
+            )
             state.send(self._leader_id, response)
             position = state.metadata.term, durable_index
             state.acknowledged_position = max(state.acknowledged_position, position)
@@ -98,9 +113,9 @@ class Follower:
     def _is_waiting_for_leader(self, request: AppendRequest) -> bool:
         store, durable_index = self._store, self._get_durable_index()
         term = store.metadata.term
-        if durable_index > request.commit_index and store.get_term(durable_index) == term:
+        if durable_index > request.majority_index and store.get_term(durable_index) == term:
             return True
-        is_idle = request.previous_index == request.commit_index >= request.last_index
+        is_idle = request.previous_index == request.majority_index >= request.last_index
         return not (is_idle or request.entries or store.has_pending_writes)
 
     def _compare_entry(self, index: int, term: int) -> bool | None:

@@ -10,15 +10,18 @@
   commit index stops at it.
 - With an archive, the commit index covers only archived entries. A read that a majority has
   confirmed then passes the `ReadFence`, because a forced generation tells no old replica.
+- A leader that waits for the archive resigns only to a follower that reaches it much sooner.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+from fedauc.replication.consensus.archive_requests import SLOW_REQUEST_SECONDS
 from fedauc.replication.consensus.archive_watch import ReadFence
-from fedauc.replication.consensus.archiver import Archiver
+from fedauc.replication.consensus.archiver import Archiver, skip_empty_entries
 from fedauc.replication.consensus.connectivity import Connectivity
 from fedauc.replication.consensus.erasure import ArchiveEraser
 from fedauc.replication.consensus.messages import (
@@ -39,7 +42,8 @@ from fedauc.timeouts import TIMEOUTS
 MAX_IN_FLIGHT_BYTES = 16 << 20  # Per follower: 200 MB/s at a round trip of 80 ms.
 MAX_UNSYNCED_BYTES = 256 << 20  # Per follower: 64 MB/s on a disk that takes 2 s per sync.
 MAX_BATCH_BYTES = 1 << 20  # A message ends with the entry that reaches this size.
-_MIN_SUCCESSOR_SPEEDUP = 10  # If all disks are slow, a new leader gains nothing.
+_MIN_SUCCESSOR_SPEEDUP = 10  # If every disk or archive request is slow, a new leader gains nothing.
+_MAX_DOUBLING_COUNT = 20
 
 
 class Window:
@@ -72,6 +76,9 @@ class FollowerProgress:
     in_flight: Window = field(default_factory=Window)
     unsynced: Window = field(default_factory=Window)
     needs_heartbeat: bool = True
+    # The duration of its requests to the archive, and since when they succeed.
+    archive_seconds: float = math.inf
+    archive_time: float = math.inf
     is_disconnected: bool = True  # Until its first response in this term, or after a disconnection.
 
 
@@ -89,18 +96,23 @@ class Leader:
         self.final_index = find_last_data_index(self._store, self._store.commit_index)
         self._read_final_entry()
         self._store.append_entry(state.metadata.term, b"")
-        self.majority_index = 0  # Committed, except that the archive may lack it.
+        # Committed, except that the archive may lack it, or that it follows `final_index`.
+        self.majority_index = 0
         url = state.generation.archive_url
         self.archiver = Archiver(state, url) if url else None
         self.archivers = [self.archiver] if self.archiver else []  # And the next generation's.
         self.read_fence, self.archive_eraser = ReadFence(state, url), ArchiveEraser(state, url)
         self._start_time = self._heartbeat_time = state.now
-        self._read_progress_time = self._fence_progress_time = state.now
+        self._read_progress_time = state.now
         self._round_number = 0
         self._needs_round = True
         self._recovery_round_number = 1
         self._recovery_index = self.first_index
         self._reads: deque[tuple[int, Callable[[], None]]] = deque()
+
+    @property
+    def awaits_archive(self) -> bool:
+        return self._get_archive_wait_seconds() >= SLOW_REQUEST_SECONDS
 
     def has_quorum(self, timeout_seconds: float) -> bool:
         """Only responses count, because other messages do not show that a peer hears the leader."""
@@ -119,10 +131,35 @@ class Leader:
         is_new = state.now - self._start_time <= timeout_seconds
         return is_new or is_quorum(reachable.values(), state.replica_count)
 
-    def is_fence_stalled(self) -> bool:
-        """Return whether reads have waited too long for an archive that a peer may reach."""
-        waited_seconds = self._state.now - self._fence_progress_time
-        return self.read_fence.has_reads and waited_seconds > TIMEOUTS.stall_seconds
+    def find_archive_successor(self) -> int | None:
+        """Return a peer that has long reached the archive, while this replica has waited for it.
+
+        A store may answer reads and refuse all writes. So the wait doubles with each leader that
+        has committed nothing, which keeps the empty entries of an outage few.
+        """
+        state, store = self._state, self._store
+        if (wait_seconds := self._get_archive_wait_seconds()) < TIMEOUTS.stall_seconds:
+            return None
+        last_index = max(skip_empty_entries(store, self.first_index), store.commit_index)
+        factor = 2 ** min(max(self.first_index - last_index, 0), _MAX_DOUBLING_COUNT)
+        reachable = state.get_reachable_replicas(state.election_timeout_seconds)
+        # In a ring, so that each replica gets its turn.
+        for peer_id in sorted(self.progress, key=lambda key: (key < state.replica_id, key)):
+            progress = self.progress[peer_id]
+            seconds = max(TIMEOUTS.stall_seconds, _MIN_SUCCESSOR_SPEEDUP * progress.archive_seconds)
+            if (
+                min(wait_seconds, state.now - progress.archive_time) >= factor * seconds
+                and peer_id in reachable
+                and self._is_up_to_date(progress)
+                and self._connectivity.is_electable(peer_id)
+            ):
+                return peer_id
+        return None
+
+    def _get_archive_wait_seconds(self) -> float:
+        if self.archiver is None:
+            return 0.0
+        return max(self.archiver.requests.wait_seconds, self.read_fence.requests.wait_seconds)
 
     def find_successor(self) -> int | None:
         """Return an electable, up-to-date peer that would lead better than this impaired one."""
@@ -168,7 +205,7 @@ class Leader:
     def take_archive_tasks(self) -> list[ArchiveTask]:
         commit_index = self._store.commit_index
         tasks = (
-            item.take_task(max(commit_index, self.majority_index if item is self.archiver else 0))
+            item.take_task(max(commit_index, self._get_majority_end() * (item is self.archiver)))
             for item in self.archivers
         )
         erasure = self.archive_eraser.take_task(
@@ -210,6 +247,11 @@ class Leader:
         progress.response_time = self._state.now
         progress.is_disconnected = False
         progress.trust = min(progress.trust, trust)
+        if response.archive_seconds is None:
+            progress.archive_time = math.inf
+        else:
+            progress.archive_seconds = response.archive_seconds
+            progress.archive_time = min(progress.archive_time, self._state.now)
         progress.round_number = max(progress.round_number, response.round_number)
         progress.match_index = max(progress.match_index, response.durable_index)
         progress.next_index = max(progress.next_index, progress.match_index + 1)
@@ -259,8 +301,6 @@ class Leader:
 
     def _fence_reads(self, callbacks: list[Callable[[], None]]) -> list[Callable[[], None]]:
         confirmed_reads = self.read_fence.pop_confirmed_reads(self._store.commit_index)
-        if confirmed_reads or not self.read_fence.has_reads:
-            self._fence_progress_time = self._state.now
         for callback in callbacks:
             self.read_fence.add_read(callback)
         return confirmed_reads
@@ -275,11 +315,14 @@ class Leader:
         index = self._get_majority_value([store.durable_index, *(p.match_index for p in active)])
         # Only an entry of the current term commits by counting copies.
         if index >= self.first_index:
-            self.majority_index = max(self.majority_index, min(index, self.final_index or index))
+            self.majority_index = max(self.majority_index, index)
         store.commit_index = max(store.commit_index, self._get_reportable_index())
 
     def _get_reportable_index(self) -> int:
-        return self.archiver.archived_index if self.archiver else self.majority_index
+        return self.archiver.archived_index if self.archiver else self._get_majority_end()
+
+    def _get_majority_end(self) -> int:
+        return min(self.majority_index, self.final_index or self.majority_index)
 
     def _is_round_confirmed(self, round_number: int) -> bool:
         trust_levels = [Trust.ACTIVE] + [
@@ -346,6 +389,8 @@ class Leader:
             progress.recovery_index,
             self._store.last_index,
             progress.match_index,
+            max(self.majority_index, self._store.commit_index),
+            self.awaits_archive,
         )
         self._state.send(peer_id, request)
         progress.needs_heartbeat = False

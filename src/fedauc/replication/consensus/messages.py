@@ -57,12 +57,15 @@ class AppendRequest(_Body):
     recovery_index: int | None  # The receiver has recovered once it stores this entry.
     last_index: int = 0  # Of the leader's log.
     acknowledged_index: int = 0  # By the receiver's current incarnation, in this term.
+    majority_index: int = 0  # A majority stores the entries up to it. The archive may lack some.
+    awaits_archive: bool = False  # The receiver should try to reach the archive itself.
 
 
 class AppendResponse(_Body):
     matched_index: int  # Entries up to it match the log of the leader.
     durable_index: int  # Entries up to it match and are on disk.
     round_number: int
+    archive_seconds: float | None = None  # See `ArchiveProbe.duration_seconds`.
 
 
 class AppendRejection(_Body):

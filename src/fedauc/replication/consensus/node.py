@@ -129,14 +129,16 @@ class ConsensusNode:
     def handle_tick(self, elapsed_seconds: float) -> None:
         state, store = self.state, self.store
         state.advance_time(elapsed_seconds)
-        self.connectivity.handle_tick()
+        self.connectivity.handle_tick(self.leader is not None and self.leader.awaits_archive)
         self._replace_stalled_leader()
         if self.leader is None:
             self.election.handle_tick()
         elif index := self._repair.find_uncommitted_index():
             self._discard_tail(index)
-        elif self.leader.is_fence_stalled():
+        elif self.leader.read_fence.is_log_outdated:
             self._step_down()
+        elif (successor_id := self.leader.find_archive_successor()) is not None:
+            self._resign_leadership(successor_id)
         elif self.leader.has_quorum(_QUORUM_TIMEOUT_COUNT * self.election.timeout_seconds):
             self.leader.handle_tick()
             if state.impairment and state.now >= self._next_handover_time:
@@ -365,9 +367,12 @@ class ConsensusNode:
             )
             self._handover_times = times
             self._next_handover_time = state.now + backoff * _HANDOVER_INTERVAL_SECONDS
-            self._step_down()
-            for peer_id in state.peer_ids:
-                state.send(peer_id, messages.Resignation(successor_id))
+            self._resign_leadership(successor_id)
+
+    def _resign_leadership(self, successor_id: int) -> None:
+        self._step_down()
+        for peer_id in self.state.peer_ids:
+            self.state.send(peer_id, messages.Resignation(successor_id))
 
     def _replace_stalled_leader(self) -> None:
         """Campaign although impaired, as the unimpaired replicas may lack entries stored here.

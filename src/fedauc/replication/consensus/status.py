@@ -51,10 +51,11 @@ def describe_unavailability(
         peer_ids = [key for key, item in leader.progress.items() if item.trust is not Trust.ACTIVE]
         if state.replica_count - len(peer_ids) < count_majority(state.replica_count):
             return f"commits wait for replicas {peer_ids} to respond or finish recovery"
-        if leader.archiver and leader.archiver.error:
-            return f"commits wait for the archive: {leader.archiver.error}"
-        if leader.read_fence.error:
-            return f"reads wait for the archive: {leader.read_fence.error}"
+        archiver = leader.archiver
+        if archiver and (delay := archiver.error or archiver.requests.describe_delay()):
+            return f"commits wait for the archive: {delay}"
+        if delay := leader.read_fence.requests.describe_delay():
+            return f"reads wait for the archive: {delay}"
         if leader.next_generation:
             return f"committing the record of generation {leader.next_generation.number}"
     return ""

@@ -97,10 +97,25 @@ def read_entry(store: ArchiveStore, index: int) -> ArchivedEntry:
 def write_entries(store: ArchiveStore, entries: list[ArchivedEntry]) -> int:
     """Return the index of the first entry that the archive holds with other content, or 0."""
     for entry in entries:
-        if not store.create_object(entry.index, _encode_object(entry)):
-            stored = read_entry(store, entry.index)
-            if (stored.term, describe_data(stored.data)) != (entry.term, describe_data(entry.data)):
-                return entry.index
+        is_created = store.create_object(entry.index, _encode_object(entry))
+        if not (is_created or _is_same_entry(read_entry(store, entry.index), entry)):
+            return entry.index
+    return 0
+
+
+def compare_history(store: ArchiveStore, entries: list[ArchivedEntry]) -> int:
+    """Return an index at which the archive differs from the log of `entries`, or 0.
+
+    That log has only empty entries after the first of them, up to the last. Those can be equal in
+    two histories, but a history begins with a record, which each later object names.
+    """
+    data_index = entries[0].index if entries[0].data else 0
+    for entry in entries:
+        stored = read_entry(store, entry.index)
+        if not _is_same_entry(stored, entry):
+            return entry.index
+        if stored.record_index > data_index:
+            return stored.record_index
     return 0
 
 
@@ -146,6 +161,10 @@ def archive_generation(store: ArchiveStore, generation: Generation) -> None:
             f"the archive has gained entry {index} since it was read, so replicas of an earlier "
             "generation still commit. Stop them, or repeat this command"
         )
+
+
+def _is_same_entry(first: ArchivedEntry, second: ArchivedEntry) -> bool:
+    return (first.term, describe_data(first.data)) == (second.term, describe_data(second.data))
 
 
 def _encode_object(value: ArchivedEntry | int) -> bytes:

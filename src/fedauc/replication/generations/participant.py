@@ -94,7 +94,7 @@ class Participant:
                 status = replace(
                     status, archive_erased_index=index or 0, erasure_error=erasure_error
                 )
-            error = leader.archiver.error or leader.read_fence.error or error
+            error = leader.archiver.error or leader.read_fence.requests.error or error
         return replace(status, archive_error=error) if error else status
 
     def propose_entry(self, data: bytes) -> int:
@@ -259,6 +259,8 @@ class Participant:
         tasks: list[FetchTask | ArchiveTask | None] = [self._search.take_task()]
         if self.node and self.node.leader:
             tasks += self.node.leader.take_archive_tasks()
+        elif self.node and self.node.follower and self.node.follower.archive_probe:
+            tasks.append(self.node.follower.archive_probe.take_task())
         elif self._transfer:
             tasks.append(self._transfer.take_task())
         return list(filter(None, tasks))
