@@ -54,7 +54,6 @@ def reconfigure_replicas(
     from fedauc.deployment.archive_store import normalize_archive_url
     from fedauc.deployment.authority_directory import load_authority_config
     from fedauc.deployment.replica_changes import cancel_changes
-    from fedauc.deployment.roster import mark_replaced
 
     def report_step(text: str) -> None:
         print(escape_text(text), flush=True)
@@ -71,9 +70,7 @@ def reconfigure_replicas(
     request = ChangeRequest(archive, discard or [], timeout_seconds, report_step, confirm_step)
     generation = apply_change(operator_directory, ForcedChange if force else PlannedChange, request)
     if force:
-        if generation.base and generation.base.replica_id is not None:
-            mark_replaced(operator_directory)
-        publish_revocations(operator_directory)  # A backup can lack some.
+        publish_revocations(operator_directory)  # The roster may have gained some meanwhile.
         publish_enrollments(operator_directory)  # It can have a member that has left a model.
     print(describe_generation(generation))
 

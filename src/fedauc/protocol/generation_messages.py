@@ -3,6 +3,7 @@
 import msgspec
 
 from fedauc.protocol.message import Message
+from fedauc.protocol.operator_messages import Revoke
 from fedauc.replication.contract.generation import Generation
 from fedauc.replication.contract.interface import DirectoryReport
 
@@ -36,6 +37,12 @@ class PrepareGeneration(AuthorityRequest, frozen=True):
     learner_key_digests: list[str]  # These keys may copy the log, until the next such request.
 
 
+class RequireRevocations(AuthorityRequest, frozen=True):
+    """Returns None once the replica has stored them. It precedes a forced generation."""
+
+    request: Revoke
+
+
 class ProposeGeneration(AuthorityRequest, frozen=True):
     """Returns a `ReplicaReport` once the leader has appended the record."""
 
@@ -48,7 +55,14 @@ class FetchEntries(Message, frozen=True):
     request: bytes
 
 
-GenerationRequest = GetReport | CheckArchive | PrepareGeneration | ProposeGeneration | FetchEntries
+GenerationRequest = (
+    GetReport
+    | CheckArchive
+    | PrepareGeneration
+    | RequireRevocations
+    | ProposeGeneration
+    | FetchEntries
+)
 
 
 class GenerationResponse(msgspec.Struct, frozen=True):

@@ -7,6 +7,8 @@ from functools import partial
 import pytest
 
 from fedauc.api import Cluster, FedaucError, load_model
+from fedauc.client.reconfiguration.change import ChangeRequest, apply_change
+from fedauc.client.reconfiguration.forced import ForcedChange
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.generation_pin import PIN_FILE
 from testing.s3_server import ENVIRONMENT
@@ -168,7 +170,12 @@ def test_running_members_train_on_the_history_of_a_copy(tmp_path):
         runbook.start_replicas(*tmp_path.glob("restored-?"))
         # Only the members know generation 2, and they tell the new replicas.
         runbook.wait_for_log_line(tmp_path / "restored-0", "in generation 2")
-        output = run_block("Restore from a copy", 2)
+        # An interrupted command: the generation is signed, but no request has reached its leader.
+        request = ChangeRequest(None, [], TIMEOUT_SECONDS, (steps := []).append, print)
+        apply_change(deployment / "operator", ForcedChange, request)
+        for name in "former", "alice":
+            assert runbook.cluster.is_revoked(Credentials(deployment / "operators" / name))
+        output = "".join(steps) + run_block("Restore from a copy", 2)
         assert "warning: No reachable log is of generation 2" in output
         assert runbook.cluster.is_revoked(Credentials(deployment / "operators/former"))
         assert runbook.cluster.is_revoked(Credentials(deployment / "operators/alice"))

@@ -1,7 +1,9 @@
+import dataclasses
+
 import pytest
 
-from fedauc.pki.allowlist import KeyChange
-from fedauc.pki.identity import Enrollment
+from fedauc.pki.allowlist import KeyChange, create_revocation
+from fedauc.pki.identity import Enrollment, Identity
 from fedauc.protocol.member_messages import Decline
 from fedauc.rounds.messages.worker_messages import Presence
 from fedauc.rounds.policy.admission import Admission
@@ -47,12 +49,33 @@ def test_no_version_after_a_revocation_holds_the_members_update(system, step_cou
 def test_leader_refuses_at_once_and_commits_once_a_revocation_that_its_log_lacks(system):
     system.log.has_majority = False
     state = system.coordinator.state
-    system.coordinator.admission = Admission(state, state.allowlist, frozenset([1]))
+    system.coordinator.admission = Admission(state, state.allowlist, [CertificatesRevoked([1])])
     system.run_until_idle()
     assert "revoked" in system.members[0].close_reason
     system.log.has_majority = True
     system.run_until_idle()
     assert system.list_records(CertificatesRevoked) == [CertificatesRevoked([1])]
+
+
+@pytest.mark.parametrize("role", ["member", "operator", "worker"])
+def test_restored_leader_never_admits_a_key_that_its_log_does_not_revoke(system, role):
+    identity, create_environment = Identity(role, "bank_0", 1, 0), system.create_environment
+    record = KeyChanged([create_revocation(role, identity.name)])
+    system.create_environment = lambda *arguments: dataclasses.replace(
+        create_environment(*arguments), required_revocations=[record]
+    )
+    commit_entries = system.log.commit_entries
+
+    def check_and_commit_entries():
+        coordinator = system.coordinator
+        assert coordinator.admission.get_allowlist().is_revoked(identity)
+        assert coordinator.state.allowlist.is_revoked(identity) or not coordinator.is_serving()
+        return commit_entries()
+
+    system.log.commit_entries = check_and_commit_entries
+    for _ in range(2):
+        system.restart()
+        assert system.coordinator.is_serving() and system.list_records(KeyChanged) == [record]
 
 
 @pytest.mark.parametrize("stale_worker_index", [0, 1])

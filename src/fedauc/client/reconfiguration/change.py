@@ -87,7 +87,7 @@ class Change(ABC):
         tokens = set(known_tokens)
         for voter in self.present_voters:
             request = CheckArchive(self.delegation, self.archive_url, may_create and not tokens)
-            tokens.add(await self.survey.check_archive(voter, request))
+            tokens.add(await self.survey.call_replica(voter, request, str))
             if len(tokens) > 1:
                 raise GenerationError(
                     f"replica {voter.replica_id} finds another archive at {self.archive_url} than "

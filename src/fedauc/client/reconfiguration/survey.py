@@ -8,6 +8,7 @@ from typing import Self
 
 from msgspec.structs import replace
 
+from fedauc.client.operator.connection import Result
 from fedauc.client.operator.generation_connection import GenerationConnection
 from fedauc.deployment.config import OperatorConfig, ReplicaAddress
 from fedauc.errors import FedaucError
@@ -16,6 +17,7 @@ from fedauc.protocol.generation_messages import (
     GetReport,
     PrepareGeneration,
     ReplicaReport,
+    RequireRevocations,
 )
 from fedauc.protocol.operator_errors import UnavailableError
 from fedauc.replication.contract.generation import Voter
@@ -65,12 +67,14 @@ class Survey:
     def get_connection(self, voter: Voter) -> GenerationConnection:
         return self._endpoints[self._get_location(voter)].connection
 
-    async def check_archive(self, voter: Voter, request: CheckArchive) -> str:
-        """Return the replica's token. A replica that restarts meanwhile is asked again."""
+    async def call_replica(
+        self, voter: Voter, request: CheckArchive | RequireRevocations, result_type: type[Result]
+    ) -> Result:
+        """A replica that restarts meanwhile is asked again."""
         deadline = time.monotonic() + self._timeout_seconds
         while True:
             try:
-                return await self.get_connection(voter).call_replica(request, str)
+                return await self.get_connection(voter).call_replica(request, result_type)
             except UnavailableError:
                 if time.monotonic() > deadline:
                     raise

@@ -6,6 +6,8 @@ from collections.abc import Callable
 import msgspec
 
 from fedauc.client.operator.generation_connection import GenerationConnection
+from fedauc.coordinator.api.leader_log import create_author
+from fedauc.coordinator.storage.required_revocations import save_required_revocations
 from fedauc.deployment.archive_store import ArchiveStore
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.errors import FedaucError
@@ -14,6 +16,7 @@ from fedauc.pki.identity import Identity
 from fedauc.protocol import generation_messages as api
 from fedauc.replication.contract.generation import GenerationError, Voter
 from fedauc.replication.service import LogService
+from fedauc.rounds.state.records import AllowlistRecord, CertificatesRevoked, KeyChanged
 from fedauc.transport.endpoints import Connection, RefusedError
 from fedauc.transport.link import Link
 
@@ -42,7 +45,7 @@ class GenerationApi:
     async def _answer_request(self, connection: Connection, request: api.GenerationRequest) -> None:
         try:
             self._authorize_request(connection.identity, request)
-            result = await self._execute_request(request)
+            result = await self._execute_request(request, connection.identity)
             response = api.GenerationResponse(msgspec.msgpack.encode(result))
         except (FedaucError, OSError) as error:
             response = api.GenerationResponse(error=str(error))
@@ -65,12 +68,20 @@ class GenerationApi:
         elif isinstance(request, api.AuthorityRequest):
             credentials.verify_delegation(identity, request.delegation)
 
-    async def _execute_request(self, request: api.GenerationRequest) -> object:
+    async def _execute_request(self, request: api.GenerationRequest, identity: Identity) -> object:
         match request:
             case api.FetchEntries():
                 return self._log.answer_fetch(request.request)
             case api.CheckArchive():
                 return await asyncio.to_thread(self._check_archive, request)
+            case api.RequireRevocations(request=revoke):
+                author = create_author(identity)
+                records: list[AllowlistRecord] = [
+                    CertificatesRevoked(revoke.serials, author=author),
+                    KeyChanged(revoke.revocations, author=author),
+                ]
+                await asyncio.to_thread(save_required_revocations, self._config.directory, records)
+                return None
             case api.PrepareGeneration():
                 self._log.prepare_generation(request.parent, request.archive_url)
                 self._learner_key_digests = request.learner_key_digests

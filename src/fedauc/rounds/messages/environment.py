@@ -12,6 +12,7 @@ import msgspec
 from fedauc.pki.allowlist import Allowlist
 from fedauc.rounds.messages.role_messages import RoleMessage
 from fedauc.rounds.messages.worker_messages import CoordinatorMessage
+from fedauc.rounds.state.records import AllowlistRecord
 from fedauc.training.contract.interface import Engine
 
 BATCH_CHUNK_COUNT = 16  # A longer step could make a worker seem to hang.
@@ -48,7 +49,7 @@ class Environment:
     get_certificate_serial: Callable[[], int] = lambda: 0  # Of the one that `sign_key` would use.
     link_observer: LinkObserver = field(default_factory=LinkObserver)
     stored_allowlist: Allowlist = field(default_factory=Allowlist)  # From before the restart.
-    legacy_serials: frozenset[int] = frozenset()  # See `Credentials.legacy_serials`.
+    required_revocations: Sequence[AllowlistRecord] = ()  # See `Admission`.
     # The worker count of each worker host, by its worker index. `WorkerDirectory` maintains it.
     host_sizes: dict[int, int] = field(default_factory=dict)
 

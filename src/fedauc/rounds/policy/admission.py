@@ -2,21 +2,32 @@
 
 So a revocation takes effect at its append, and no later entry is from the operator that it covers.
 A replica that has not yet applied its log uses the list that it stored before its restart.
+
+A log can lack revocations that the replica knows: after a restore, or if an earlier release stopped
+before it had logged them. These *required* ones apply from the start, and a leader commits them.
 """
+
+from collections.abc import Sequence
+from functools import reduce
+
+from msgspec.structs import replace
 
 from fedauc.pki.allowlist import Allowlist, create_key_change
 from fedauc.pki.identity import Identity
-from fedauc.rounds.state.records import AllowlistRecord, CertificatesRevoked, KeyChanged
+from fedauc.rounds.state.records import AllowlistRecord, KeyChanged
 from fedauc.rounds.state.replicated_state import ClusterState, apply_allowlist_record
 
 
 class Admission:
     def __init__(
-        self, state: ClusterState, stored_allowlist: Allowlist, legacy_serials: frozenset[int]
+        self,
+        state: ClusterState,
+        stored_allowlist: Allowlist,
+        required_records: Sequence[AllowlistRecord],
     ) -> None:
         self.has_applied_log = False  # Whether `state` has reached a commit index since the start.
         self._state, self._stored_allowlist = state, stored_allowlist
-        self._legacy_serials = legacy_serials
+        self._required_records = required_records
         self._proposals: dict[int, AllowlistRecord] = {}  # By log index.
         self._new_keys: dict[Identity, None] = {}  # An ordered set.
         self._cached: tuple[Allowlist, Allowlist] | None = (
@@ -30,7 +41,7 @@ class Admission:
         """Return the same object until the list changes."""
         committed = self.get_committed_allowlist()
         if self._cached is None or self._cached[0] is not committed:
-            allowlist = committed.add_serials(self._legacy_serials)
+            allowlist = reduce(apply_allowlist_record, self._required_records, committed)
             for index, record in list(self._proposals.items()):
                 if index <= self._state.applied_index:
                     del self._proposals[index]
@@ -52,13 +63,22 @@ class Admission:
             self._new_keys[identity] = None
 
     def pop_records(self) -> list[AllowlistRecord]:
-        """Return the records that the leader must propose now."""
-        records: list[AllowlistRecord] = []
+        """Return the records of new keys, which a serving leader must propose now."""
         identities, self._new_keys = self._new_keys, {}
-        if new_keys := list(filter(self.get_allowlist().is_new_key, identities)):
-            records.append(KeyChanged(list(map(create_key_change, new_keys))))
-        # An earlier release could stop before it had logged a serial of its file.
-        self._legacy_serials -= self._state.allowlist.revoked_serials
-        if self._legacy_serials and not self._proposals:
-            records.append(CertificatesRevoked(sorted(self._legacy_serials)))
+        new_keys = list(filter(self.get_allowlist().is_new_key, identities))
+        return [KeyChanged(list(map(create_key_change, new_keys)))] if new_keys else []
+
+    def list_missing_records(self) -> list[AllowlistRecord]:
+        """Return what a leader that has applied its log must propose of the required records."""
+        if any(index > self._state.applied_index for index in self._proposals):
+            return []
+        allowlist = self._state.allowlist
+        records: list[AllowlistRecord] = []
+        for record in self._required_records:
+            if isinstance(record, KeyChanged):
+                if changes := list(filter(allowlist.is_changed_by, record.changes)):
+                    records.append(replace(record, changes=changes))
+            elif serials := set(record.serials) - allowlist.revoked_serials:
+                records.append(replace(record, serials=sorted(serials)))
+        self._required_records = records
         return records

@@ -1,7 +1,8 @@
 """One replica's state machine: it applies the committed log, and routes each event to its model.
 
 The caller invokes `advance_state` after the log has changed, after each batch of worker messages,
-and at `get_deadline`. A leader serves only after it has applied every entry of earlier terms.
+and at `get_deadline`. A leader serves only after it has applied every entry of earlier terms,
+and every revocation that `Admission` requires.
 """
 
 import itertools
@@ -72,7 +73,7 @@ class Coordinator:
         """`checkpoint` is an earlier `state` whose last applied entry was a version."""
         self.state = ClusterState()
         self.admission = Admission(
-            self.state, environment.stored_allowlist, environment.legacy_serials
+            self.state, environment.stored_allowlist, environment.required_revocations
         )
         self.serving_term = 0  # The term in which this replica answers as the leader, or 0.
         self.round_ids: Iterator[int] = itertools.count(1)
@@ -303,6 +304,9 @@ class Coordinator:
 
     def _update_workers(self) -> None:
         self._workers.send_roster(self.admission.get_allowlist())
+        if self._elected_term and self.state.applied_index >= self._barrier_index:
+            for record in self.admission.list_missing_records():
+                self._barrier_index = self.propose_record(record)
         if (
             self.serving_term != self._elected_term
             and self.state.applied_index >= self._barrier_index
