@@ -1,11 +1,16 @@
 """The rule against lost labels, on counts and on a member's files."""
 
+from collections import defaultdict
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from fedauc.api import extend_consent
+from fedauc.data.encoding import distinct_ids
+from fedauc.data.encoding.distinct_ids import SketchBuilder
 from fedauc.member.unlabelled_days import list_unlabelled_paths, parse_day
 from testing.window_bank import DAY_COUNT, ROW_COUNT, WindowBank, set_labels
 
@@ -21,6 +26,10 @@ def list_unlabelled_days(fraud_counts):
         ("/export-2027-01-01/date=2026-10-21/part-20270101.parquet", (2026, 10, 21)),
         ("/data/year=2026/month=9/day=3/hour=4/rows.csv", (2026, 9, 3)),
         ("/data/region=7/Txn_Date=20261021/rows.csv", (2026, 10, 21)),
+        ("/data/year=2026/month=03/cards_20260307.parquet", (2026, 3, 7)),
+        ("/data/month=2026-03-01/2026-03-07/region=7/rows.csv", (2026, 3, 7)),
+        ("/data/year=2026/month=03/day-7.csv", (2026, 3, 7)),
+        ("/export-2027-01-01/year=2026/week=9/rows.csv", (2026, 9)),
         ("/data/2026/10/21/rows.csv", (2026, 10, 21)),
         ("/data/cards_20261021T0400.csv.gz", (2026, 10, 21)),
         ("/data/day-12-5f3a.parquet", (12,)),
@@ -59,6 +68,58 @@ def test_files_of_one_day_count_together():
     assert list_unlabelled_paths(counts) == []
     del counts["day=4/label=1/rows.csv"]
     assert list_unlabelled_paths(counts) == ["day=4/label=0/rows.csv"]
+
+
+def create_sketch(fraud_keys, legitimate_keys):
+    builder, keys = SketchBuilder(), np.append(fraud_keys, legitimate_keys)
+    builder.add_keys(keys, np.arange(len(keys)) < len(fraud_keys))
+    return builder.build_sketch()
+
+
+def list_chargeback_faults(seed, get_arrival_day, lost_days=()):
+    """Each of 21 days has a file of transactions, and one of the chargebacks that arrive then."""
+    generator, sketches, chargebacks = np.random.default_rng(seed), {}, defaultdict(list)
+    for day in range(-7, 21):
+        keys = generator.random(4000)
+        if day >= 0:
+            sketches[f"day={day}/transactions.csv"] = create_sketch([], keys)
+        for key in keys[: 0 if day in lost_days else 120]:
+            chargebacks[get_arrival_day(day, generator)].append(key)
+    for day in chargebacks.keys() & range(21):
+        sketches[f"day={day}/chargebacks.csv"] = create_sketch(chargebacks[day], [])
+    counts = {path: (len(s.fraud_keys), s.legitimate_count) for path, s in sketches.items()}
+    return list_unlabelled_paths(counts, sketches)
+
+
+ARRIVAL_DAYS = {  # The newest day, 20, is a business day and the end of a week.
+    "next business day": lambda day, _: day + 1 + {0: 2, 1: 1}.get((day + 1) % 7, 0),
+    "weekly": lambda day, _: day + 6 - day % 7,
+    "three days later": lambda day, _: day + 3,
+    "any day of a week": lambda day, generator: day + generator.integers(7),
+}
+
+
+@pytest.mark.parametrize("sketch_size", [4000, 1000, 40])
+@pytest.mark.parametrize("name", ARRIVAL_DAYS)
+def test_chargeback_counts_for_the_day_of_its_transaction(monkeypatch, name, sketch_size):
+    monkeypatch.setattr(distinct_ids, "MAX_SKETCH_SIZE", sketch_size)
+    lost_paths = [f"day={day}/transactions.csv" for day in (9, 10, 11)]
+    for seed in range(5):
+        assert list_chargeback_faults(seed, ARRIVAL_DAYS[name]) == []
+        paths = list_chargeback_faults(seed, ARRIVAL_DAYS[name], lost_days=(9, 10, 11))
+        assert paths == (lost_paths if sketch_size >= 1000 else [])
+
+
+def test_member_keeps_days_whose_chargebacks_arrive_in_a_later_file(tmp_path):
+    bank, tables = WindowBank(tmp_path, day_count=0), {}
+    bank.spec = replace(bank.spec, id_column="id")
+    for day in range(DAY_COUNT):
+        ids = day * ROW_COUNT + np.arange(ROW_COUNT)
+        table = bank.draw_table(fraud_count=80).append_column("id", pa.array(ids))
+        tables[f"day-{day}"] = set_labels(table, False)
+        tables[f"day-{5 if day in (3, 4) else day}-cases-{day}"] = table.filter(table["label"])
+    assert bank.count_excluded_rows(tables) == 80 * DAY_COUNT  # The copies.
+    assert not bank.checked.faults
 
 
 def test_lost_labels_stay_out_from_a_first_job_until_their_repair(tmp_path):

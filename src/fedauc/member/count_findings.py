@@ -31,7 +31,8 @@ def check_labels(
         message = DataFinding(kind="label_spelling", text=AMBIGUOUS_LABEL_REASON, is_fault=True)
         yield PartitionFinding(message, found)
 
-    paths = set(list_unlabelled_paths({item.path: item.row_counts for item in partitions}))
+    sketches = {item.path: item.id_sketch for item in partitions if item.id_sketch}
+    paths = set(list_unlabelled_paths({p.path: p.row_counts for p in partitions}, sketches))
     if found := [item for item in partitions if item.path in paths]:
         others = sum_row_counts([item for item in partitions if item.path not in paths])
         message = _create_rate_finding(sum_row_counts(found), others, "on the other days")
