@@ -63,6 +63,7 @@ def run_boosting(
     noise_factor: float = 0.0,
     seed: int = 0,
     step_row_count: int | None = None,
+    has_lookup_weights: bool = True,
 ) -> Iterator[BoostingRound]:
     """Yield each round. The first `step_row_count` rows of each class are also the step rows.
 
@@ -73,7 +74,7 @@ def run_boosting(
         ScoredRows(rows[:step_row_count], scores[:step_row_count], is_training=True)
         for rows, scores in zip(class_rows, class_scores, strict=True)
     ]
-    growth = start_growth(features, [rows.rows for rows in step_rows], seed)
+    growth = start_growth(features, [rows.rows for rows in step_rows], seed, has_lookup_weights)
     classes = [
         ScoredRows(rows, scores, is_training=True)
         for rows, scores in zip(class_rows, class_scores, strict=True)

@@ -59,4 +59,6 @@ A result that holds for one round failed: correlated features took the residual,
 Resumed from round 76 with the third row's test, the `cards-1200k` job stayed at .921, although the screen still removed the bank in every second round.
 On a table with one weak signal, a bank's departure cost .03 to .08 AUC within nine rounds, and now nothing (`tests/trees/test_missing_rows.py`).
 
+The statistic and the rounds in which it runs were [changed later](../bugs/trees/rules-learn-an-absence.md).
+
 **Left.** The test's power follows the step rows: with 400 effective rows, a bank with 30% of a class had 3.9 standard errors. The network can still learn such a column.

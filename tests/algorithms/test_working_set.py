@@ -1,13 +1,21 @@
 """A working set computes what the full model computes with zeros for the other terms."""
 
+from itertools import compress
+
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedauc.algorithms.factory import create_model, create_spec_model, list_used_columns
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.working_set import WorkingSet, find_used_terms
-from fedauc.data.features.spec import CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.data.features.spec import (
+    LOOKUP_INPUT_UNIT,
+    CategoricalFeature,
+    FeatureSpec,
+    NumericFeature,
+)
 
 SETTINGS = ModelSettings(unit_count=5, head_size=3)
 
@@ -40,6 +48,22 @@ def test_used_columns_are_those_with_a_nonzero_term_or_lookup_weights():
     working_set = WorkingSet(model, np.array([square_of_age]))
     weights = working_set.expand_coordinates(np.ones(working_set.model.parameter_count, np.float32))
     assert list_used_columns(SETTINGS, spec, weights.tobytes()) == ["shop", "age"]
+
+
+@pytest.mark.parametrize("has_lookup_weights", [False, True])
+@pytest.mark.parametrize("model_settings", [SETTINGS, ModelSettings(hidden_sizes=(4,))])
+def test_used_columns_are_those_that_change_the_score(model_settings, has_lookup_weights):
+    features = (
+        CategoricalFeature("channel", ("a",), bucket_count=4),
+        CategoricalFeature("shop", (), bucket_count=4),
+    )
+    spec = FeatureSpec(features, has_lookup_weights=has_lookup_weights)
+    model = create_spec_model(model_settings, spec)
+    weights = np.random.default_rng(0).standard_normal(model.parameter_count, np.float32)
+    rows = np.float32([[0, 0, 0], [1, 0, 0], [0, 0, 3 * LOOKUP_INPUT_UNIT]])
+    base, *scores = model.compute_scores(weights, rows)
+    expected = list(compress(spec.column_names, abs(np.array(scores) - base) > 1e-6))
+    assert list_used_columns(model_settings, spec, weights.tobytes()) == expected
 
 
 @given(row_count=st.integers(1, 3), order=st.sampled_from("CF"))

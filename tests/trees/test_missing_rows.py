@@ -4,9 +4,13 @@ from itertools import islice
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
+from fedauc.training.boosting.protection import BoostingPlanner
+from fedauc.training.contract.interface import TrainingPlan
+from fedauc.training.leader.sum_planner import PlannerState
 from testing.boosted_jobs import LOOKUP_INPUTS, create_settings
 from testing.boosting import draw_rule_rows
 from testing.in_process import Consortium, run_rounds
@@ -27,7 +31,8 @@ def draw_classes(seed, row_counts):
     return classes
 
 
-def measure_auc_loss(class_index, selector):
+def create_consortium(class_index, selector):
+    """The last member is the bank."""
     members, bank_classes = [], [[], []]
     for seed in range(1, 5):
         classes = draw_classes(seed, (10_000, 20_000))
@@ -37,18 +42,43 @@ def measure_auc_loss(class_index, selector):
         classes[class_index] = rows[~is_moved]
         members.append(classes)
     members.append(list(map(np.concatenate, bank_classes)))
-    consortium = Consortium(
+    return Consortium(
         [MemberRows(*classes, tuple(map(len, classes))) for classes in members],
         np.concatenate(draw_classes(0, (6000, 12_000))),
         np.arange(18_000) < 6000,
         lookup_inputs=LOOKUP_INPUTS,
     )
-    outages = {len(members) - 1: range(DEPARTURE_VERSION, LAST_VERSION)}
-    results = list(islice(run_rounds(consortium, SETTINGS, outages=outages), LAST_VERSION))
+
+
+def measure_auc_loss(consortium, seed=0, **options):
+    rounds = run_rounds(consortium, replace(SETTINGS, seed=seed), **options)
+    results = list(islice(rounds, LAST_VERSION))
     return results[DEPARTURE_VERSION - 1].metrics.auc - results[-1].metrics.auc
 
 
-@pytest.mark.parametrize("selector_name", SELECTORS)
+@pytest.mark.parametrize(
+    ("selector_name", "seed"),
+    [(name, 0) for name in SELECTORS] + [("missing value", seed) for seed in range(1, 11)],
+)
 @pytest.mark.parametrize("class_index", [0, 1])
-def test_rules_do_not_learn_the_absence_of_a_member(class_index, selector_name):
-    assert measure_auc_loss(class_index, SELECTORS[selector_name]) < 0.002
+def test_rules_do_not_learn_the_absence_of_a_member(class_index, selector_name, seed):
+    consortium = create_consortium(class_index, SELECTORS[selector_name])
+    outages = {len(consortium.members) - 1: range(DEPARTURE_VERSION, LAST_VERSION)}
+    assert measure_auc_loss(consortium, seed, outages=outages) < 0.002
+
+
+@pytest.mark.parametrize("has_ceilings", [False, True])
+@pytest.mark.parametrize("kept_share", [None, 0, 0.1])
+def test_sums_lack_the_rows_of_a_member_that_is_down_or_depleted(has_ceilings, kept_share):
+    """With a `kept_share` of None, the bank never reports."""
+    row_counts = np.array([(1000, 2000)] * 4 + [(0, 2000)])
+    ceilings = [tuple(pair) if has_ceilings else None for pair in (2 * row_counts).tolist()]
+    earlier_counts = dict(enumerate(map(tuple, row_counts.tolist()))) if kept_share else {}
+    plan = TrainingPlan(SETTINGS, 8, 0, ceilings, b"", previous_row_counts=earlier_counts)
+    planner = BoostingPlanner(plan, draw_classes(0, (100, 100)), row_counts, PlannerState())
+    declared = np.vstack([row_counts[:4], row_counts[4] * (kept_share or 0)]).astype(int)
+    indexes = np.arange(4 if kept_share is None else 5)
+    planner.participation.record_updates(indexes, declared[indexes])
+    assert planner.lacks_rows()
+    planner.participation.record_updates(np.arange(5), row_counts)
+    assert not planner.lacks_rows()

@@ -31,9 +31,9 @@ def list_zero_scores(class_rows):
     return [np.zeros(len(rows), np.float32) for rows in class_rows]
 
 
-def run_rounds(class_rows, round_count):
+def run_rounds(class_rows, round_count, **options):
     scores = list_zero_scores(class_rows)
-    rounds = run_boosting(FEATURES, class_rows, scores, step_row_count=STEP_ROW_COUNT)
+    rounds = run_boosting(FEATURES, class_rows, scores, step_row_count=STEP_ROW_COUNT, **options)
     return list(islice(rounds, round_count))
 
 
@@ -62,12 +62,36 @@ def test_only_bins_from_other_folds_are_independent_of_the_label(is_training):
     assert (abs(compute_metrics(*bins).auc - 0.5) < 0.02) == is_training
 
 
-def test_fraud_rate_of_bursts_is_not_used():
+@pytest.mark.parametrize("has_lookup_weights", [False, True])
+def test_fraud_rate_of_bursts_is_not_used(has_lookup_weights):
     """The members' risky merchants are not those of the step rows."""
     persistent, bursts = draw_classes(0, np.arange(400)), draw_classes(0, np.arange(400))
     bursts[0][:STEP_ROW_COUNT] = draw_classes(1, np.arange(400, 800))[0][:STEP_ROW_COUNT]
-    assert len(list_fold_columns(run_rounds(persistent, FOLD_COUNT))) == 2
-    assert len(list_fold_columns(run_rounds(bursts, FOLD_COUNT))) == 1
+    for class_rows, column_count in (persistent, 2), (bursts, 1):
+        rounds = run_rounds(class_rows, FOLD_COUNT, has_lookup_weights=has_lookup_weights)
+        assert len(list_fold_columns(rounds)) == column_count
+
+
+@pytest.mark.parametrize("general_share", [0.3, 0.45, 0.6])
+def test_partly_general_fraud_rate_is_used_and_weakened_for_training(general_share):
+    """As with a short window, only a part of the step rows' risky merchants are the members'."""
+    class_rows, start = draw_classes(0, np.arange(200)), round(200 * (1 - general_share))
+    step_rows = draw_classes(1, start + np.arange(200))[0][:STEP_ROW_COUNT]
+    class_rows[0] = np.concatenate(
+        [step_rows, *(draw_classes(s, np.arange(200))[0] for s in (2, 3))]
+    )
+    rounds = run_rounds(class_rows, 15, has_lookup_weights=False)
+    ensemble, test_rows = (
+        finish_ensemble(rounds[-1].ensemble, None, None),
+        draw_classes(4, np.arange(200)),
+    )
+    scores = list(map(ensemble.compute_scores, test_rows, list_zero_scores(test_rows)))
+    assert compute_metrics(*scores).auc > 0.72  # The best possible is 0.738.
+    _, rate_column = list_fold_columns(rounds[:FOLD_COUNT])
+    fold_bins = np.frombuffer(rate_column.fold_bins, np.uint8).reshape(FOLD_COUNT, -1)
+    kept_share = np.mean(fold_bins[:, :200] > np.quantile(rate_column.get_bins()[200:], 0.99))
+    assert general_share - 0.1 < kept_share < general_share + 0.35
+    assert len(list_fold_columns(run_rounds(class_rows, FOLD_COUNT))) == 1
 
 
 @pytest.mark.parametrize("class_index", [0, 1])

@@ -6,11 +6,14 @@ rows of a class has a ceiling, there is no trusted scale: counts are then limite
 holds more than `UNVERIFIED_SHARE` of the class.
 """
 
+from collections.abc import Mapping
+
 import numpy as np
 from numpy.typing import NDArray
 
 UNENROLLED_SHARE = 0.01
 UNVERIFIED_SHARE = 0.2
+DEPLETED_SHARE = 0.25  # Of the expected rows. It allows for varying volumes and inexact ceilings.
 
 
 def convert_row_ceilings(row_ceilings: list[tuple[int, int] | None]) -> NDArray[np.float64]:
@@ -30,6 +33,31 @@ def estimate_class_weights(
     declared_ceilings = has_declared @ ceilings
     fill = np.divide(declared_rows, declared_ceilings, out=np.ones(2), where=declared_ceilings > 0)
     return np.where(has_declared[:, None], weights, ceilings * fill)
+
+
+def list_usual_rows(
+    row_ceilings: list[tuple[int, int] | None], earlier_row_counts: Mapping[int, tuple[int, int]]
+) -> NDArray[np.float64]:
+    """Return each member's ceilings, or else its declaration of an earlier job, or else zeros."""
+    pairs = [item or earlier_row_counts.get(i, (0, 0)) for i, item in enumerate(row_ceilings)]
+    return np.array(pairs, np.float64).reshape(-1, 2)
+
+
+def compute_depleted_weights(
+    row_counts: NDArray[np.floating],
+    row_ceilings: NDArray[np.floating],
+    usual_rows: NDArray[np.float64],
+) -> NDArray[np.float64]:
+    """Return the expected weight of a member that is depleted or has not declared, else 0."""
+    # Ceilings are generous and volumes vary, so the median member's fill sets the scale.
+    fills, has_rows = np.ones_like(usual_rows), row_counts.any(axis=1)
+    has_ceilings = ~np.isnan(row_ceilings[:, 0])
+    for is_in_group in (has_ceilings, ~has_ceilings):
+        for fill, usual, declared in zip(fills.T, usual_rows.T, row_counts.T, strict=True):
+            if (is_known := is_in_group & has_rows & (usual > 0)).any():
+                fill[is_in_group] = min(1, np.median(declared[is_known] / usual[is_known]))
+    is_depleted = row_counts < DEPLETED_SHARE * fills * usual_rows
+    return np.asarray(is_depleted * fills * compute_class_weights(usual_rows, row_ceilings))
 
 
 def compute_class_weights(

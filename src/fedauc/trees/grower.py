@@ -62,13 +62,17 @@ class Growth(NamedTuple):
 
 
 def start_growth(
-    features: Sequence[FeatureInputs], step_rows: Sequence[FloatArray], seed: int
+    features: Sequence[FeatureInputs],
+    step_rows: Sequence[FloatArray],
+    seed: int,
+    has_lookup_weights: bool = True,
 ) -> Growth:
     """`step_rows` are by class, and define the bins."""
     columns, large_features = create_columns(features, step_rows)
     columns = columns or [CONSTANT_COLUMN]
     digit_columns = [column for item in large_features for column in create_digit_columns(item)]
     no_nodes, no_flags = Candidates.create_roots(0, 0), np.empty(0, np.bool_)
+    counts = Counts(large_features, len(columns), has_lookup_weights=has_lookup_weights)
     state = GrowerState(
         seed=seed,
         last_bins=np.empty(0, np.uint8),
@@ -80,7 +84,7 @@ def start_growth(
         column_totals=np.empty(0),
         leaves=no_nodes,
         queue=no_nodes,
-        counts=Counts(large_features, len(columns)) if large_features else None,
+        counts=counts if large_features else None,
     )
     _add_columns(state, columns, is_splittable=True)
     _add_columns(state, digit_columns, is_splittable=False)

@@ -31,23 +31,34 @@ def record_biased_columns(
     step_rows: Sequence[ScoredRows],
     step_means: FloatArray,
 ) -> None:
-    """Test the root's columns. The others keep the result of their last test."""
+    """Test the root's columns. The others keep the result of their last test.
+
+    In the cells where a class has a deficit, a biased column's step rows have significantly more
+    of that class than the sums, and the excess explains at least half of the deficit.
+    """
     segment_count = request.segment_counts[0]
     starts = request.cell_starts[: segment_count + 1].astype(np.intp)
     cells, starts = slice(starts[0], starts[-1]), starts[:-1] - starts[0]
     residuals, masses = sums.residuals[cells], sums.masses[cells].clip(0)
     variances = request.dispersion * masses + sums.noise_variances[len(request.proposed_values)]
     limits = np.maximum(MIN_RESIDUAL_SHARE * masses, MIN_CELL_ERRORS * np.sqrt(variances))
-    max_shares = (masses + np.sqrt(variances) / 2) / sums.total_mass
     columns = request.segments.columns[:segment_count]
     for class_index, sign in enumerate((-1, 1)):
         deficits, step_sums = sign * residuals, step_means[class_index, cells]
-        step_shares = step_sums * segment_count / max(step_sums.sum(), 1e-30)
-        shares = np.array([step_shares, max_shares]) * (deficits > limits)
+        max_sums = (masses - deficits / 2).clip(0) + np.sqrt(variances)
+        shares = [
+            step_sums * segment_count / max(step_sums.sum(), 1e-30),
+            max_sums / sums.total_mass,
+            masses / sums.total_mass,
+        ]
+        step_shares, max_shares, mean_shares = np.add.reduceat(
+            np.array(shares) * (deficits > limits), starts, axis=1
+        )
         row_count = _count_effective_rows(request, step_rows[class_index], class_index)
         # The square root of a count has a standard error of 1/2.
-        step_roots, max_roots = np.sqrt(row_count * np.add.reduceat(shares, starts, axis=1))
-        state.is_biased[columns] |= step_roots > max_roots + MIN_STANDARD_ERRORS / 2
+        z_scores = 2 * np.sqrt(row_count) * (np.sqrt(step_shares) - np.sqrt(max_shares))
+        # The mean of both classes is the class's sum plus half of its deficit.
+        state.is_biased[columns] |= (z_scores > MIN_STANDARD_ERRORS) & (step_shares > mean_shares)
 
 
 def remove_biased_residuals(state: GrowerState, request: RoundRequest, sums: OpenedSums) -> None:

@@ -63,6 +63,7 @@ class Counts(msgspec.Struct):
     first_column: int  # The features' digit columns start at this index.
     sums: list[np.ndarray] = []  # By finished fold: float32 [2, cell_count].
     noise_variances: tuple[float, float] = 0.0, 0.0  # By class, of a cell's total over the folds.
+    has_lookup_weights: bool = True  # See `FeatureSpec`.
 
 
 class GrowerState(msgspec.Struct, kw_only=True):

@@ -36,10 +36,11 @@ LISTED_PRIOR_MULTIPLE = 10  # A value with this many times the prior's rows can 
 # Folds would identify a frequent value's rows, whose labels correlate negatively between folds.
 MAX_FOLDED_ROW_COUNT = 30
 LOG_RESOLUTION = 0.1
-# Bursts and drift make a fraud rate separate the counted rows better than new ones. A rate is used
-# if it keeps this share of its separation on the step rows.
+# Bursts and drift make a fraud rate separate the counted rows better than new ones. A rate that
+# keeps less than this share of its separation on the step rows is weakened for training. It is not
+# used at all if the network has weights for the values, because it then only repeats their bursts.
 MIN_GENERAL_SHARE = 0.7
-# The separation must also be significant, if this many rows of a value may be a single burst.
+# That separation must be significant, if this many rows of a value may be a single burst.
 MIN_STANDARD_ERRORS, MAX_CLUSTER_SIZE = 3.0, 30
 EXTREME_RATE = 1.0  # Beyond it, a value has e times as much of one class as of the other.
 
@@ -112,7 +113,9 @@ def create_statistic_columns(counts: Counts, step_rows: Sequence[FloatArray]) ->
             continue
         columns.append(_create_ordered_column(feature, estimates.frequencies, estimates.weights))
         columns.append(create_category_column(feature, estimates.ranks, is_ordered=False))
-        if _is_rate_general(rates, sums, step_codes[0]):
+        kept_share = _measure_general_share(rates, sums, step_codes[0]) / MIN_GENERAL_SHARE
+        if kept_share > (1 if counts.has_lookup_weights or not feature.lookup_size else 0):
+            _shuffle_fold_rates(rates, estimates.frequencies, kept_share)
             columns.append(_create_ordered_column(feature, rates, estimates.weights))
     return columns
 
@@ -157,14 +160,29 @@ def _lacks_rows(
     return bool(step_root > max_root + MIN_STANDARD_ERRORS / 2)
 
 
-def _is_rate_general(rates: Array, sums: Array, step_codes: NDArray[np.intp]) -> bool:
+def _measure_general_share(rates: Array, sums: Array, step_codes: NDArray[np.intp]) -> float:
+    """Return the step rows' separation over the counted rows', or 0 unless it is significant."""
     totals = sums.sum(axis=(0, 2)).clip(1)
     member_mean, legitimate_mean = (sums * rates[:-1, None]).sum(axis=(0, 2)) / totals
     step_rates = rates[-1, step_codes] - legitimate_mean
     cluster_sizes = np.bincount(step_codes)[step_codes].clip(max=MAX_CLUSTER_SIZE)
     error = np.sqrt(cluster_sizes @ (step_rates - step_rates.mean()) ** 2) / len(step_codes)
-    required = MIN_GENERAL_SHARE * abs(member_mean - legitimate_mean)
-    return bool(step_rates.mean() > max(required, MIN_STANDARD_ERRORS * error))
+    if step_rates.mean() <= MIN_STANDARD_ERRORS * error:
+        return 0.0
+    return float(step_rates.mean() / max(abs(member_mean - legitimate_mean), 1e-12))
+
+
+def _shuffle_fold_rates(rates: Array, frequencies: Array, kept_share: float) -> None:
+    """Exchange all but `kept_share` of each fold's rates among values of similar frequency.
+
+    The rules then trust a high rate only as far as it holds for new rows, and learn the fraud that
+    it misses from other columns. The legitimate rows' distribution over the rates is unchanged.
+    """
+    generator = np.random.default_rng(0)
+    for fold_index in range(FOLD_COUNT):
+        codes = generator.permutation(rates.shape[1])[round(kept_share * rates.shape[1]) :]
+        codes = codes[frequencies[fold_index, codes].argsort(kind="stable")]
+        rates[fold_index, codes] = rates[fold_index, np.roll(codes, 1)]
 
 
 def _create_ordered_column(feature: FeatureInputs, values: Array, weights: Array) -> Column:

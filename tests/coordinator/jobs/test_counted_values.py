@@ -1,15 +1,19 @@
 """A job whose merchants are learned from the members' counts, on a running cluster."""
 
+from collections import Counter
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 from sklearn.metrics import roc_auc_score
 
 from fedauc.api import JobSpec, Predictor, predict_table
 from fedauc.client.jobs import counted_values
 from fedauc.client.jobs.submission import read_job_holdout
-from fedauc.data.features.spec import MAX_BUCKET_COUNT
+from fedauc.data.features.spec import MAX_BUCKET_COUNT, FeatureSettings
+from fedauc.data.fitting.profiling import profile_table
 from testing.boosted_jobs import SMALL_NETWORK
 from tests.client.support import run_onnx_outputs
 from tests.coordinator import live_cluster
@@ -74,6 +78,37 @@ def test_onnx_and_reasons_use_the_counted_merchants(cluster, model, tmp_path):
     np.testing.assert_allclose(run_onnx_outputs(path, table)["score"], scores, rtol=0, atol=1e-5)
     explained = Predictor(model, reason_count=1).score_table(table.take([scores.argmax()]))
     assert explained["reason_1"][0].as_py().startswith("merchant")
+    assert_reasons_compare_with_the_most_frequent_merchant(cluster, model)
+
+
+def assert_reasons_compare_with_the_most_frequent_merchant(cluster, model):
+    counts = Counter(pq.read_table(cluster.holdout)["merchant"].to_pylist())
+    merchant = min(counts, key=lambda name: (-counts[name], name))
+    assert isinstance(model.feature_spec.statistics.columns["merchant"].typical_value, float)
+    table = create_table(98, 200, 200)
+    typical = table.set_column(1, "merchant", pa.array([merchant] * len(table)))
+    expected = (predict_table(model, table) - predict_table(model, typical)).clip(0)
+    result, effects = Predictor(model, reason_count=2).score_table(table), np.zeros(len(table))
+    for name in "reason_1", "reason_2":
+        is_merchant = np.array(result[name].to_pylist()) == "merchant"
+        effects[is_merchant] = result[f"{name}_effect"].to_numpy()[is_merchant]
+    np.testing.assert_allclose(effects, expected, atol=1e-4)
+
+
+@pytest.mark.parametrize("fraud_ceilings", [(10**6,), (10**6, 100), (10**6, 100, 10**6)])
+def test_typical_value_follows_each_change_of_the_buckets(cluster, fraud_ceilings):
+    job = JobSpec(holdout=cluster.holdout)
+    holdout = read_job_holdout(job, None)
+    for fraud_ceiling in fraud_ceilings:
+        holdout = counted_values.select_value_model(job, holdout, fraud_ceiling)
+    assert holdout.spec.statistics == profile_table(holdout.batches, holdout.spec)
+
+
+def test_warm_start_with_an_optional_merchant_gets_lookup_weights(cluster, model):
+    features = FeatureSettings(optional=("merchant",))
+    child = train_model(cluster, warm_start_version=model.version, features=features, promote=False)
+    table = create_table(99, 4000, 8000)
+    assert roc_auc_score(table["label"], predict_table(child, table)) > 0.6
 
 
 def test_warm_start_keeps_the_counted_buckets(cluster, model):
@@ -90,6 +125,13 @@ def test_warm_start_without_rules_gets_lookup_weights(cluster, model):
     assert 1 < child.feature_spec.features[1].bucket_count <= MAX_BUCKET_COUNT
     table = create_table(99, 4000, 8000)
     assert roc_auc_score(table["label"], predict_table(child, table)) > 0.65
+    assert_reasons_compare_with_the_most_frequent_merchant(cluster, child)
+
+    # Release 0.5.0 stored the parent's index, which is beyond the child's buckets.
+    columns, feature = child.feature_spec.statistics.columns, child.feature_spec.features[1]
+    index = columns["merchant"].typical_value + 3 * feature.bucket_count
+    columns["merchant"] = replace(columns["merchant"], typical_value=index)
+    assert_reasons_compare_with_the_most_frequent_merchant(cluster, child)
 
 
 @pytest.mark.parametrize("boosting_rounds", [0, 30])
@@ -109,6 +151,8 @@ def test_check_shows_the_features_of_the_submitted_job(cluster, boosting_rounds)
         ({"boosting_rounds": 0}, 10**6, True),
         ({"rounds": 40}, 10**6, True),
         ({"reference_fraction": 0.1}, 10**6, True),
+        ({"features": FeatureSettings(optional=("merchant",))}, 10**6, True),
+        ({"features": FeatureSettings(optional=("amount",))}, 10**6, False),
     ],
 )
 def test_job_keeps_lookup_weights_unless_its_rules_can_replace_them(

@@ -1,5 +1,6 @@
 """Whole jobs with a boosting stage, under the real masks, noise and screening."""
 
+import dataclasses
 from itertools import islice
 
 import numpy as np
@@ -7,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.algorithms.metrics import compute_metrics
+from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import TrainingEngine
@@ -60,6 +62,13 @@ def test_job_keeps_the_network_alone_if_the_rules_lose_recall(consortium, result
     monkeypatch.setattr("fedauc.training.boosting.trainer.finish_ensemble", reverse_ensemble)
     *_, last = run_rounds(consortium, SETTINGS)
     assert last.metrics == results[NETWORK_ROUND_COUNT - 1].metrics
+
+
+def test_job_whose_columns_are_all_optional_gets_no_rules(consortium):
+    names = tuple("abcdefgh")
+    features = tuple(NumericFeature(name, (0, 1), (0, 1)) for name in names)
+    optional = dataclasses.replace(consortium, spec=FeatureSpec(features, optional_columns=names))
+    assert not any(result.snapshot.rule_count for result in run_rounds(optional, SETTINGS))
 
 
 def test_network_stage_equals_a_job_without_boosting(consortium, results):

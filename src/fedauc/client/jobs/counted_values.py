@@ -6,6 +6,7 @@ only once, but its noise hides the counts of few fraud rows.
 See journal/decisions/counted-values.md.
 """
 
+from fedauc.data.features.spec import CategoricalFeature
 from fedauc.data.fitting.spec_fitting import set_lookup_weights
 from fedauc.data.holdout.parts import SplitHoldout, replace_spec
 from fedauc.training.boosting.stages import count_boosting_rounds
@@ -40,8 +41,15 @@ def _can_count_values(
     separate = holdout.reference
     is_report = compute_report_mask(holdout, settings.reference_fraction, separate is not None)
     reference_count = holdout.labels[~is_report].sum() + (separate.labels.sum() if separate else 0)
+    spec = holdout.spec
+    has_optional_lookup = any(  # An optional column gets no rules.
+        isinstance(item, CategoricalFeature) and item.lookup_size
+        for item in spec.features
+        if item.column in spec.optional_columns
+    )
     return bool(
-        fraud_ceiling >= MIN_FRAUD_CEILING
+        not has_optional_lookup
+        and fraud_ceiling >= MIN_FRAUD_CEILING
         and reference_count >= MIN_REFERENCE_FRAUD_COUNT
         and count_boosting_rounds(settings) >= MIN_BOOSTING_ROUND_COUNT
     )

@@ -46,5 +46,9 @@ def _encode_typical_row(spec: FeatureSpec, encoder: Encoder) -> FloatArray:
     for feature, block in zip(spec.features, np.split(inputs.T, offsets), strict=True):
         if isinstance(feature, CategoricalFeature) and isinstance(row[feature.column][0], float):
             block[:] = 0  # A hidden code's number is unknown, so its quantity is the median.
-            encode_value_indexes(np.array(row[feature.column], np.intp), feature, block)
+            indexes = np.array(row[feature.column], np.intp)
+            value_count = len(feature.get_matcher().values)
+            # Release 0.5.0 may have stored the index for a multiple of `bucket_count`.
+            buckets = (indexes - value_count) % max(feature.bucket_count, 1)
+            encode_value_indexes(np.minimum(indexes, value_count + buckets), feature, block)
     return inputs.ravel()

@@ -52,6 +52,7 @@ from fedauc.data.fitting.inference import (
     is_named_as_code,
     may_be_quantity,
 )
+from fedauc.data.fitting.profiling import profile_table
 from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
 
 logger = logging.getLogger(__name__)
@@ -186,7 +187,16 @@ def set_lookup_weights(
         for feature, count in zip(hashed, share_buckets(columns, has_lookup_weights), strict=True)
     }
     features = tuple(refined.get(feature.column, feature) for feature in spec.features)
-    return replace(spec, features=features, has_lookup_weights=has_lookup_weights)
+    spec = replace(spec, features=features, has_lookup_weights=has_lookup_weights)
+    if not (refined and spec.statistics):
+        return spec
+    # A hidden typical value is stored as its bucket's index, which depends on `bucket_count`.
+    profile = profile_table(batches, FeatureSpec(tuple(refined.values())))
+    profiles = spec.statistics.columns | {
+        key: replace(spec.statistics.columns[key], typical_value=column.typical_value)
+        for key, column in profile.columns.items()
+    }
+    return replace(spec, statistics=replace(spec.statistics, columns=profiles))
 
 
 def _protect_customers(name: str, column: CategoricalColumn) -> CategoricalColumn:

@@ -3,11 +3,11 @@
 from collections.abc import Mapping
 
 from fedauc.protocol.data_report import LABEL_RATE, DataReport
-from fedauc.rounds.policy.quorum import DEPLETED_SHARE
 from fedauc.rounds.state.member_evidence import LARGE_HOLDER_SHARE, compute_fraud_shares
 from fedauc.rounds.state.model_state import ModelState
 from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import JobStarted, VersionCommitted
+from fedauc.screening.admission import DEPLETED_SHARE
 
 # Absent members of similar size together delay a promotion by at most this many held-out tables.
 MAX_ABSENT_TABLE_COUNT = 3

@@ -17,13 +17,13 @@ from fedauc.masking.plan import Integers
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import JobStatus
 from fedauc.screening.admission import (
-    compute_class_weights,
+    compute_depleted_weights,
     convert_row_ceilings,
     estimate_class_weights,
+    list_usual_rows,
 )
 
 CLASS_NAMES = ("fraud", "legitimate")
-DEPLETED_SHARE = 0.25  # Of the expected rows. It allows for varying volumes and inexact ceilings.
 MAX_NAMED_MEMBERS = 10
 ROUNDING_TOLERANCE = 1e-9  # Keeps 2/3 of 300 members at 200, and all members' share at 1.
 
@@ -43,11 +43,7 @@ class Quorum:
         self._spec = spec
         self._row_ceilings = convert_row_ceilings(row_ceilings)
         self._has_ceilings = ~np.isnan(self._row_ceilings[:, 0])
-        usual_rows = [
-            ceilings or usual_row_counts.get(index, (0, 0))
-            for index, ceilings in enumerate(row_ceilings)
-        ]
-        self._usual_rows = np.array(usual_rows, np.float64)
+        self._usual_rows = list_usual_rows(row_ceilings, usual_row_counts)
         self._depleted_weights: NDArray[np.float64] | None = None
         self._row_counts = np.zeros_like(self._row_ceilings)
         self._has_declared = np.zeros(len(row_ceilings), np.bool_)
@@ -142,18 +138,8 @@ class Quorum:
         return self._depleted_weights
 
     def _compute_depleted_weights(self, row_counts: NDArray[np.float64]) -> NDArray[np.float64]:
-        """Return the expected weight of a member that is depleted or has not declared, else 0."""
-        # Ceilings are generous and volumes vary, so the median member's fill sets the scale.
-        fills, has_rows = np.ones_like(self._usual_rows), row_counts.any(axis=1)
-        for is_in_group in (self._has_ceilings, ~self._has_ceilings):
-            for fill, usual, declared in zip(
-                fills.T, self._usual_rows.T, row_counts.T, strict=True
-            ):
-                if (is_known := is_in_group & has_rows & (usual > 0)).any():
-                    fill[is_in_group] = min(1, np.median(declared[is_known] / usual[is_known]))
-        is_depleted = row_counts < DEPLETED_SHARE * fills * self._usual_rows
-        usual_weights = compute_class_weights(self._usual_rows, self._row_ceilings)
-        return np.asarray(is_depleted * fills * usual_weights * self.is_member[:, None])
+        weights = compute_depleted_weights(row_counts, self._row_ceilings, self._usual_rows)
+        return weights * self.is_member[:, None]
 
     def _get_weights(self) -> NDArray[np.float64]:
         if self._weights is None:

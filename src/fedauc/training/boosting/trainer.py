@@ -39,7 +39,6 @@ from fedauc.training.leader.score_tables import ScoreTables
 from fedauc.training.leader.sum_planner import PlannedSum, PlannerState, ScreenedSum
 from fedauc.training.leader.trainer import FORMAT_VERSION, decode_trainer_state
 from fedauc.training.leader.validation import MAX_SELECTED_RECALL_LOSS, REJECTED_AUC_LOSS
-from fedauc.trees.columns import list_plain_inputs
 from fedauc.trees.ensemble import Ensemble, encode_ensemble
 from fedauc.trees.grower import apply_sums, plan_round, start_growth
 from fedauc.trees.loading import load_kernels
@@ -344,9 +343,7 @@ def start_boosting(
     plan, _, rows, _ = inputs
     assert rows.step and snapshot.validation
     growth = start_growth(
-        plan.feature_inputs or list_plain_inputs(plan.input_width, plan.lookup_inputs),
-        rows.step,
-        plan.settings.seed,
+        plan.feature_inputs, rows.step, plan.settings.seed, bool(plan.lookup_inputs)
     )
     network_state = decode_trainer_state(snapshot.state)
     state = BoostingState(

@@ -52,7 +52,7 @@ class TrainingPlan(msgspec.Struct, frozen=True, dict=True):
     # By member index, as last declared in an earlier job.
     previous_row_counts: dict[int, tuple[int, int]] = {}
     optional_inputs: tuple[OptionalInputs, ...] = ()
-    feature_inputs: tuple[FeatureInputs, ...] = ()  # Without them, rules read each input alone.
+    feature_inputs: tuple[FeatureInputs, ...] = ()  # The features that rules may read.
     trained_job_ids: list[int] | None = None  # By member index; see `MemberPlan.trained_job_id`.
 
     @cached_property  # Summing for each member's plan would take quadratic time.

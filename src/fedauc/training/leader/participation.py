@@ -4,6 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.screening.admission import (
+    compute_depleted_weights,
     compute_unenrolled_limits,
     convert_row_ceilings,
     estimate_class_weights,
@@ -50,6 +51,19 @@ class Participation:
 
     def compute_class_totals(self) -> NDArray[np.float64]:
         return np.asarray(self.class_weights.sum(axis=0))
+
+    def estimate_missing_share(self, usual_rows: NDArray[np.float64]) -> float:
+        """Return the larger share of a class that absent, screened or depleted members withhold.
+
+        A member with neither ceilings nor a declared row may hold any share, so the result is 1.
+        """
+        row_counts = self._members["row_counts"].astype(np.float64)
+        if (np.isnan(self._row_ceilings[:, 0]) & ~row_counts.any(axis=1)).any():
+            return 1.0
+        depleted_weights = compute_depleted_weights(row_counts, self._row_ceilings, usual_rows)
+        totals = np.maximum(self.class_weights, depleted_weights).sum(axis=0)
+        missing_rows = totals - self.count_accepted_rows(is_present_only=True)
+        return float((missing_rows / totals.clip(1)).max())
 
     def get_declared_rows(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return the class weights and the row counts, with 0 for a member that never reported."""

@@ -20,6 +20,7 @@ from fedauc.masking.quantization import Vectors
 from fedauc.masking.required_noise import NOISELESS_ROW_COUNT, SumRows, measure_sum_rows
 from fedauc.masking.summaries import Summaries, subsample_scores
 from fedauc.masking.suspects import find_group_suspects
+from fedauc.screening.admission import list_usual_rows
 from fedauc.screening.interface import MULTIPLIER_DENOMINATOR, Decision, RoundUpdates
 from fedauc.screening.leader import LeaderScreening
 from fedauc.training.contract.imputation import ImputationPlanner
@@ -110,6 +111,7 @@ class SumPlanner(ABC, Generic[Prepared]):
         """See `LeaderScreening` for `is_uncovered`."""
         self._settings, self._step_rows = plan.settings, step_rows
         self.participation = Participation(plan.row_ceilings, state.participation)
+        self._usual_rows = list_usual_rows(plan.row_ceilings, plan.previous_row_counts)
         self._sum_history = SumHistory(plan.settings.sum_noise, state.sum_history)
         self._has_batch_limits = np.array(state.has_batch_limits)
         self._late_members = state.late_members
@@ -134,10 +136,8 @@ class SumPlanner(ABC, Generic[Prepared]):
         return bool(self.participation.find_dominated_classes(self._late_members).any())
 
     def lacks_rows(self) -> bool:
-        """Return whether absent or screened members hold a noticeable share of a class."""
-        accepted = self.participation.count_accepted_rows(is_present_only=True)
-        totals = self.participation.compute_class_totals()
-        return bool((accepted < (1 - NEGLIGIBLE_SHARE) * totals).any())
+        """Return whether the newest sum may lack a noticeable share of a class's expected rows."""
+        return self.participation.estimate_missing_share(self._usual_rows) > NEGLIGIBLE_SHARE
 
     def compute_class_totals(self) -> tuple[float, float]:
         """Return the totals from which the next round's batch sizes follow."""

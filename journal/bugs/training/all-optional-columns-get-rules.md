@@ -1,0 +1,8 @@
+# If every column is optional, all get rules
+
+- **Found by:** an independent model tester.
+- **Symptom:** a job that listed all seven features as optional had 676 rules.
+- **Cause:** the stage took an empty `feature_inputs` for a plan without a spec, and then let the rules read each input.
+- **Fix:** the fallback served only the in-process runner, which now lists those inputs itself.
+- **Cost:** none.
+- **Test:** `test_job_whose_columns_are_all_optional_gets_no_rules`.

@@ -1,0 +1,22 @@
+# Rules learn which bank is absent
+
+- **Found by:** two independent model testers.
+- **Symptoms:**
+  1. A bank without ceilings was down, or a bank with ceilings had an empty file, while investigation units held its fraud. The rules had
+     296 to 520 conditions on its country, and nine of ten models lost about 0.007 AUC and 0.05 recall.
+  2. `test_rules_do_not_learn_the_absence_of_a_member` passed by its seed. With seeds 1 to 10, the selector `missing value` lost 0.027 to 0.032 AUC
+     in 8 runs that lack fraud rows, and in 2 that lack legitimate rows.
+- **Causes:**
+  1. The test of `trees/missing_rows.py` ran only if the sums lacked a share of the class weights, which are 0 for both kinds of bank.
+  2. The test found the column that identifies the bank, but not a second column that has one value at that bank. The root's coarse cell dilutes
+     that value with other rows, while a split isolates it. The test compared the step rows with the mean of both classes' sums, which is only half
+     of the deficit away, so it had half of the possible standard errors. One missed round sufficed, because the rule then removed the residual.
+- **Fix:**
+  1. `Participation.estimate_missing_share` counts a depleted member with its expected weight, through the function that the quorum uses. A member with
+     neither ceilings nor a declared row may hold any share.
+  2. The five standard errors are measured from the class's own sum plus its noise. That the excess explains half of the deficit is now a separate
+     condition, without a margin. All 60 runs (two classes, three selectors, seeds 1 to 10) then lost at most 0.0002.
+- **Rejected, without a run:** testing in every round. Only a complete round clears a result, so drift between the table and the members could
+  block a feature for the whole job.
+- **Cost:** none while all members are present with their rows.
+- **Tests:** `test_rules_do_not_learn_the_absence_of_a_member`, `test_sums_lack_the_rows_of_a_member_that_is_down_or_depleted`.
