@@ -5,6 +5,7 @@ import os
 import random
 import ssl
 from datetime import timedelta
+from random import Random
 
 import msgspec
 import pytest
@@ -255,6 +256,22 @@ async def test_peer_that_stops_reading_is_disconnected(network):
         connection.send(bytes(100_000))
     await wait_until_async(lambda: network.served.reasons)
     assert network.served.reasons == ["peer is not reading: over 100000 bytes are unsent"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+@run_in_loop
+async def test_burst_of_messages_above_the_buffer_limit_reaches_a_slow_peer(network, seed):
+    await network.serve(Limits(100, max_buffered_bytes=10_000))
+    client = await network.connect()
+    client._transport.pause_reading()
+    connection, random = network.served.connections[0], Random(seed)
+    messages = [random.randbytes(random.randrange(LARGE_BYTES, 4 * LARGE_BYTES)) for _ in range(6)]
+    for message in [*messages, b"last"]:
+        connection.send(message)
+    assert connection.is_open
+    client._transport.resume_reading()
+    await wait_until_async(lambda: len(network.dialed.messages) > len(messages))
+    assert network.dialed.messages == [*messages, b"last"]
 
 
 @run_in_loop

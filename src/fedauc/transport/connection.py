@@ -43,6 +43,7 @@ SLICE, LAST_SLICE, CLOSE, PING, PONG, REPORT = 0x02, 0x82, 0x81, 0x89, 0x8A, 0x8
 MAX_REASON_LENGTH = 1000
 MAX_CONTROL_FRAME_BYTES = 4 * MAX_REASON_LENGTH
 MAX_SLICE_BYTES = 1 << 20  # Bounds a write's copies, and what a peer can send without credit.
+MAX_BURST_MESSAGE_COUNT = 8  # Of long ones, in the answer to a subscription or to a new job.
 STALL_INTERVAL_COUNT = 2  # After this many silent intervals, `is_stalled` is true.
 # After sending nothing for the first count, a client may skip the second count after each ping.
 IDLE_INTERVAL_COUNT, PAUSE_INTERVAL_COUNT = 4, 2
@@ -58,7 +59,9 @@ logger = logging.getLogger(__name__)
 
 class Limits(msgspec.Struct, frozen=True):
     max_message_bytes: int  # Of a received message.
-    max_buffered_bytes: int  # Unsent bytes above which the next `send` disconnects the peer.
+    # A peer is disconnected above this many unsent bytes, plus `MAX_BURST_MESSAGE_COUNT` times the
+    # longest message. So a limit that is below the size of some answer disconnects nobody.
+    max_buffered_bytes: int
     # A peer may be one second ahead of this rate. Then it is throttled, and at two disconnected.
     max_messages_per_second: float | None = None
 
@@ -115,6 +118,7 @@ class Connection(asyncio.Protocol):
         self._is_peer_stalled = self._has_reported_stall = False
         self._rate_clock = 0.0  # When the messages so far would have arrived at the maximum rate.
         self._is_throttled = False
+        self._longest_message_bytes = 0  # Of those that were sent.
 
     @property
     def is_stalled(self) -> bool:
@@ -124,6 +128,7 @@ class Connection(asyncio.Protocol):
     def send(self, data: bytes) -> None:
         if self._check_writable():
             self._silent_intervals, self._idle_intervals = max(self._silent_intervals, 0), 0
+            self._longest_message_bytes = max(self._longest_message_bytes, len(data))
             self._flow.send_message(data)
 
     def count_queued_bytes(self) -> int:
@@ -315,7 +320,8 @@ class Connection(asyncio.Protocol):
     def _check_writable(self) -> bool:
         if self.is_open and self._transport:
             limit = self._limits.max_buffered_bytes
-            if self._transport.get_write_buffer_size() + self._flow.queued_bytes > limit:
+            unsent_bytes = self._transport.get_write_buffer_size() + self._flow.queued_bytes
+            if unsent_bytes > limit + MAX_BURST_MESSAGE_COUNT * self._longest_message_bytes:
                 self.abort(f"peer is not reading: over {limit} bytes are unsent")
         return self.is_open
 
