@@ -3,12 +3,13 @@ import pytest
 from sklearn.metrics import recall_score, roc_auc_score
 
 from fedauc.algorithms.metrics import compute_metrics
-from fedauc.evaluation.counts import ScoredRows, count_rows
-from fedauc.evaluation.disclosure import count_differing_rows, select_opened_counts
+from fedauc.evaluation.counts import ScoredRows, count_row_parts, count_rows
+from fedauc.evaluation.disclosure import select_opened_counts
 from fedauc.evaluation.figures import add_weighted_recalls, compute_figures, describe_excess
 from fedauc.evaluation.layout import EvaluationSettings, create_layout
 from fedauc.evaluation.result import MemberCounts
-from fedauc.evaluation.validity import complete_ceilings
+from fedauc.evaluation.validity import MAX_TOTAL_ROWS, complete_ceilings, create_vectors
+from fedauc.masking.streams import MAX_NOISE
 from testing.count_sums import create_rows, get_counts, sum_counts
 
 SEGMENTS = "a", "b", "c", "d"
@@ -107,11 +108,6 @@ def test_no_difference_of_opened_counts_has_too_few_rows():
     assert closed_count  # Some segments stayed closed only because of the remainder.
 
 
-def test_differing_rows_do_not_cancel_between_members():
-    earlier = {"a": (10, 100), "b": (5, 50), "c": (3, 7)}
-    assert count_differing_rows(earlier, {"a": (12, 100), "b": (3, 50)}) == [7, 7]
-
-
 @pytest.mark.parametrize("seed", range(5))
 def test_margin_warns_of_members_that_claim_their_ceilings_for_one_day(seed):
     generator = np.random.default_rng(seed)
@@ -134,19 +130,23 @@ def test_member_above_its_ceilings_counts_a_sample():
     update = count_rows(layout, rows, (100, 10**6))
     assert update.row_counts == (100, np.count_nonzero(~rows.labels))
     assert get_counts(layout, update).histograms.sum(axis=1).tolist() == list(update.row_counts)
-    assert count_rows(layout, rows, None, min_class_rows=10_000).row_counts[0] == 0
+    assert count_rows(layout, rows, None, min_class_rows=10_000).row_counts == (0, 0)
     assert complete_ceilings([(1000, 5000), None]) == [(1000, 5000), (10, 50)]
     assert complete_ceilings([(0, 0), None]) == [(0, 0), None]
+    assert complete_ceilings([(1000, 0), None]) == [(1000, 0), (10, MAX_TOTAL_ROWS)]
 
 
-def test_class_above_the_counted_rows_keeps_its_weight(monkeypatch):
-    monkeypatch.setattr("fedauc.evaluation.counts.MAX_COUNTED_ROWS", 5000)
+def test_large_class_is_counted_exactly_and_passes_the_range_check():
     generator = np.random.default_rng(0)
-    layout, members = create_test_layout(generator), draw_members(generator)
-    updates = [count_rows(layout, rows, None) for rows in members]
-    sums, counted = sum_counts(layout, updates, [None] * len(updates), generator)
-    assert np.abs(counted - [update.row_counts for update in updates]).max() < 8
-    assert sums.histograms.sum(axis=1).tolist() == counted.sum(axis=0).tolist()
+    layout, labels = create_test_layout(generator), np.arange(100_000) < 100
+    rows = create_rows(labels, np.where(labels, 3, generator.normal(size=len(labels)).round()))
+    rows = rows._replace(segment_indexes=np.zeros(len(labels), int), amounts=1e12 * labels)
+    update = count_row_parts(layout, [rows] * 450, None, 1)
+    expected = 450 * get_counts(layout, count_rows(layout, rows, None)).histograms
+    sums, counted = sum_counts(layout, [update], [None], generator)
+    assert counted.tolist() == [[45_000, 44_955_000]] and np.array_equal(sums.histograms, expected)
+    vectors = create_vectors(layout, generator)
+    assert np.abs(sums.values @ vectors.get_matrix()[: vectors.random_count].T).max() <= MAX_NOISE
 
 
 def exceed_ceilings(counts, update):

@@ -1,68 +1,219 @@
+import shutil
+
+import msgspec
 import numpy as np
+import pyarrow as pa
 import pytest
 
+from fedauc import files
+from fedauc.data.batches.selection import select_features
+from fedauc.data.encoding.inputs import Encoder
+from fedauc.data.splitting.report_filter import hash_inputs
+from fedauc.data.tables.reading import MemoryTable
 from fedauc.member import trained_rows
-from fedauc.member.evaluation import _select_distinct_rows
-from fedauc.member.trained_rows import (
-    TrainedRows,
-    UnknownRowsError,
-    load_trained_rows,
-    save_trained_rows,
+from fedauc.member.consent import Consent, ConsentError, save_consent
+from fedauc.member.row_keys import create_row_key, hash_sampled_ids
+from fedauc.member.trained_rows import TrainedRowNotes, TrainedRows, UnknownRowsError
+from testing.window_bank import replace_column
+from tests.member.evaluating_bank import (
+    CHANNELS,
+    FEATURE_COLUMNS,
+    EvaluatingBank,
+    clear_ids,
+    create_model,
+    create_task,
+    draw_day,
 )
+from tests.upgrade.support import extract_fixture
+
+DAY_COUNTS = 60, 340
 
 
-def create_rows(name, *hashes, copied_share=0.0):
-    return TrainedRows({name}, np.array(hashes, np.uint64).tobytes(), copied_share)
+@pytest.fixture(scope="module")
+def models(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("models")
+    return {
+        "id": create_model(directory),
+        "values": create_model(directory, None),
+        "new category": create_model(directory, None, channels=[*CHANNELS, "branch"]),
+        "coarse": create_model(directory, None, ignore=("amount", "risk")),
+    }
 
 
-def test_version_has_the_rows_of_the_jobs_that_began_before_it(tmp_path):
-    save_trained_rows(tmp_path, 1, 0, create_rows("a", 5))
-    save_trained_rows(tmp_path, 3, 10, create_rows("b", 2))
-    save_trained_rows(tmp_path, 3, 10, create_rows("c", 9))  # After a restart.
-    save_trained_rows(tmp_path, 2, 20, create_rows("d", 1))  # A trial that was overtaken.
-    assert load_trained_rows(tmp_path, 10, 1).files == {"a"}
-    rows = load_trained_rows(tmp_path, 20, 3)
-    assert rows.files == {"a", "b", "c"}
-    is_trained = rows.mark_rows(np.arange(10, dtype=np.uint64), np.zeros(10, np.bool_))
-    assert np.flatnonzero(is_trained).tolist() == [2, 5, 9]
+@pytest.fixture
+def bank(tmp_path):
+    return EvaluatingBank(tmp_path)
 
 
-def test_required_job_counts_although_the_member_rejoined_it_after_the_version(tmp_path):
-    save_trained_rows(tmp_path, 7, 84, create_rows("a"))
-    assert load_trained_rows(tmp_path, 82, 7).files == {"a"}
+@pytest.fixture
+def days():
+    generator = np.random.default_rng(1)
+    return [draw_day(generator) for _ in range(3)]
 
 
-def test_first_job_of_a_named_model_is_recorded_before_its_directory_exists(tmp_path):
-    state_directory = tmp_path / "models" / "mule"
-    save_trained_rows(state_directory, 1, 0, create_rows("a"))
-    assert (state_directory / "trained").is_dir()
-    assert load_trained_rows(state_directory, 5, 1).files == {"a"}
+@pytest.fixture
+def load_files(models):
+    def load_files(notes, version, job_ids):
+        return notes.load_filter(models["id"].feature_spec, version, job_ids, job_ids[0]).files
+
+    return load_files
 
 
-def test_lost_damaged_or_unwritten_record_is_an_error(tmp_path, monkeypatch):
-    assert not load_trained_rows(tmp_path, 5, 0).files  # A member that has never trained.
-    save_trained_rows(tmp_path, 1, 0, create_rows("a"))
+def read_batch(table, spec):
+    (batch,) = MemoryTable(table).read_batches(select_features(spec, ["id"]))
+    return batch
+
+
+@pytest.mark.parametrize("kind", ["id", "values"])
+def test_equal_fraud_rows_do_not_make_trained_rows_count(bank, models, days, kind):
+    rows = np.arange(len(days[0]))
+    fraud_rows = np.flatnonzero(days[0]["label"].to_numpy())
+    rows[fraud_rows[30:]] = fraud_rows[:30]
+    old = replace_column(days[0].take(rows), "id", days[0]["id"])
+    bank.write_file("a.parquet", old)
+    bank.join_job(models[kind])
+    bank.write_file("a.parquet", pa.concat_tables([old, days[1]]))
+    assert bank.count_rows(models[kind]) == DAY_COUNTS
+
+
+@pytest.mark.parametrize("kind", ["id", "values"])
+def test_job_on_coarse_columns_has_no_effect_on_a_later_cold_job(bank, models, days, kind):
+    bank.write_file("a.parquet", days[0])
+    bank.join_job(models["coarse"])
+    bank.join_job(models[kind], 2, 2)
+    bank.write_file("a.parquet", pa.concat_tables(days[:2]))
+    assert bank.count_rows(models[kind], [2], 2) == DAY_COUNTS
+
+
+def test_rows_that_may_have_trained_are_left_out_with_a_finding(bank, models, days):
+    bank.write_file("a.parquet", days[0])
+    bank.join_job(models["coarse"])
+    bank.write_file("b.parquet", days[1])
+    counted = bank.evaluate_task(create_task(models["coarse"], [1]))
+    assert counted.counter.update.row_counts == (0, 0)
+    assert counted.findings[0].message.text.endswith("no ID, and may have trained: 400")
+
+
+@pytest.mark.parametrize("has_lost_ids", [False, True])
+def test_trained_rows_without_an_id_are_recognized(bank, models, days, has_lost_ids):
+    bank.write_file("a.parquet", days[0] if has_lost_ids else clear_ids(days[0]))
+    bank.join_job(models["id"])
+    bank.write_file("a.parquet", clear_ids(pa.concat_tables(days[:2])))
+    assert bank.count_rows(models["id"]) == DAY_COUNTS
+
+
+def test_rows_of_an_ancestor_with_other_inputs_are_recognized(bank, models, days):
+    bank.write_file("a.parquet", days[0])
+    bank.join_job(models["values"])
+    bank.write_file("b.csv", pa.concat_tables(days[:2]))
+    assert bank.count_rows(models["new category"], [2, 1], 1) == DAY_COUNTS
+
+
+def test_only_the_required_note_needs_consent_to_its_columns(bank, models, days, tmp_path):
+    bank.write_file("a.parquet", days[0])
+    bank.join_job(models["values"])
+    bank.join_job(model := create_model(tmp_path, None, ignore=("country",)), 2, 2)
+    columns = [name for name in FEATURE_COLUMNS if name != "country"]
+    save_consent(tmp_path, Consent(label="label", columns=columns))
+    bank.write_file("b.parquet", pa.concat_tables(days[:2]))
+    counted = bank.evaluate_task(create_task(model, [2, 1]), 2)
+    assert counted.counter.update.row_counts == DAY_COUNTS and "country" not in counted.columns
+    with pytest.raises(ConsentError, match="'country'"):
+        bank.count_rows(model, [2, 1], 1)
+
+
+def test_stored_hashes_do_not_change(models, days):
+    spec = models["id"].feature_spec
+    cells = {"id": "T-1", "amount": 1.5, "risk": None, "channel": "Chip", "country": "DE"}
+    batch = read_batch(pa.Table.from_pylist([cells | {"is_foreign": True}]), spec)
+    hashes = create_row_key(spec).hash_values(batch), hash_sampled_ids(batch, "id")
+    assert [int(item[0]) for item in hashes] == [7448029382984885401, 10373564467541372928]
+
+
+@pytest.mark.parametrize("kind", ["id", "values"])
+def test_note_of_format_1_is_used_as_far_as_it_is_comparable(bank, models, days, kind):
+    model, old = models[kind], clear_ids(days[0])
+    bank.spec = spec = model.feature_spec
+    batch = read_batch(old, spec)
+    inputs = np.ascontiguousarray(Encoder(spec).encode_batch(batch))
+    hashes = hash_sampled_ids(batch, "id") if spec.id_column else hash_inputs(inputs, spec)
+    fields = {"files": [], "row_hashes": hashes[hashes > 0].tobytes(), "copied_share": 0.4}
+    data = msgspec.msgpack.encode(fields | {"format_version": 1})
+    files.write_private_file(bank.directory / "trained/0000000000-1", data)
+    bank.write_file("a.parquet", pa.concat_tables([old, days[1]]))
+    assert bank.count_rows(model) == DAY_COUNTS
+    if spec.id_column:
+        assert bank.count_rows(model, [2, 1]) == DAY_COUNTS
+    with pytest.raises(UnknownRowsError, match="no record of the rows of job 1"):
+        bank.count_rows(models["new category"], [2, 1])
+
+
+def test_notes_of_release_0_5_0_are_read(tmp_path, load_files):
+    directory = extract_fixture("0.5.0", tmp_path) / "deployment/members/bank_0"
+    notes = TrainedRowNotes(directory)
+    expected = msgspec.msgpack.decode((directory / "trained/0000000000-1").read_bytes())["files"]
+    notes.add_rows(1, 0, TrainedRows({"a"}))
+    assert expected and load_files(notes, 12, [1]) == {*expected, "a"}
+
+
+def test_version_has_the_files_of_the_jobs_that_began_before_it(tmp_path, load_files):
+    notes = TrainedRowNotes(tmp_path / "models" / "mule")  # The directory does not exist yet.
+    notes.add_rows(1, 0, TrainedRows({"a"}))
+    notes.add_rows(3, 10, TrainedRows({"b"}))
+    notes.add_rows(3, 10, TrainedRows({"c"}))  # After a restart.
+    notes.add_rows(2, 20, TrainedRows({"d"}))  # A trial that was overtaken.
+    notes = TrainedRowNotes(tmp_path / "models" / "mule")
+    assert load_files(notes, 10, [1]) == {"a"}
+    assert load_files(notes, 20, [3]) == {"a", "b", "c"}
+
+
+def test_required_job_counts_although_the_member_rejoined_it_after_the_version(
+    tmp_path, load_files
+):
+    (notes := TrainedRowNotes(tmp_path)).add_rows(7, 84, TrainedRows({"a"}))
+    assert load_files(notes, 82, [7]) == {"a"}
+
+
+def test_lost_damaged_or_newer_note_is_an_error(tmp_path, models, load_files):
+    notes = TrainedRowNotes(tmp_path)
+    assert not notes.load_filter(models["id"].feature_spec, 5, [1], 0).files  # It never trained.
+    notes.add_rows(1, 0, TrainedRows({"a"}))
     with pytest.raises(UnknownRowsError, match="no record of the rows of job 11"):
-        load_trained_rows(tmp_path, 5, 11)
-    (tmp_path / "trained/0000000001-2").write_bytes(b"")
-    with pytest.raises(UnknownRowsError, match="is damaged"):
-        load_trained_rows(tmp_path, 5, 1)
+        load_files(notes, 5, [11])
+    newer = msgspec.msgpack.encode(TrainedRows(set(), format_version=3))
+    for data, message in (b"", "is damaged"), (newer, "format_version 3"):
+        (tmp_path / "trained/0000000001-2").write_bytes(data)
+        with pytest.raises(UnknownRowsError, match=message):
+            load_files(notes, 5, [1])
 
-    def fail_write(*arguments):
+
+def test_failed_write_is_repeated_and_leaves_no_incomplete_note(tmp_path, monkeypatch, load_files):
+    def fail_write(*arguments, **options):
         raise OSError("the disk is full")
 
-    monkeypatch.setattr(trained_rows, "write_private_file", fail_write)
-    save_trained_rows(tmp_path, 1, 3, create_rows("b"))  # Its first record no longer suffices.
+    (notes := TrainedRowNotes(tmp_path)).add_rows(1, 0, TrainedRows({"a"}))
+    with monkeypatch.context() as patch:
+        patch.setattr(trained_rows, "write_private_file", fail_write)
+        notes.add_rows(1, 3, TrainedRows({"b"}))
+        assert notes.save_notes()
+    assert load_files(notes, 5, [1]) == {"a", "b"}
     with pytest.raises(UnknownRowsError, match="no record of the rows of job 1,"):
-        load_trained_rows(tmp_path, 5, 1)
+        load_files(TrainedRowNotes(tmp_path), 5, [1])
+    assert notes.save_notes() is None
+    assert load_files(TrainedRowNotes(tmp_path), 5, [1]) == {"a", "b"}
+    shutil.rmtree(tmp_path / "trained")
+    with pytest.raises(UnknownRowsError):
+        load_files(notes, 5, [1])
 
 
-def test_matches_that_chance_explains_remove_no_row():
-    hashes, labels = np.arange(1000, dtype=np.uint64), np.arange(1000) < 100
-    assert not create_rows("a", 1, 500, copied_share=0.01).mark_rows(hashes, labels).any()
-    assert create_rows("a", 1, 2, 3, 500, copied_share=0.01).mark_rows(hashes, labels).sum() == 4
+def test_note_is_synced(tmp_path, monkeypatch):
+    monkeypatch.setattr(files, "sync_path", (paths := []).append)
+    TrainedRowNotes(tmp_path).add_rows(1, 0, TrainedRows({"a"}))
+    assert [paths[0].parent, *paths[1:]] == [tmp_path / "trained"] * 2 + [tmp_path]
 
 
-def test_rows_of_one_id_count_once_and_as_fraud():
-    ids, labels = np.array([7, 7, 0, 0, 8, 8], np.uint64), np.array([1, 0, 0, 0, 0, 0], np.bool_)
-    assert _select_distinct_rows(ids, labels).tolist() == [0, 2, 3, 5]
+def test_only_the_newest_notes_are_kept(tmp_path, monkeypatch):
+    monkeypatch.setattr(trained_rows, "MAX_JOB_COUNT", 3)
+    for job_id in range(1, 6):
+        TrainedRowNotes(tmp_path).add_rows(job_id, job_id, TrainedRows({"a"}))
+    assert sorted(path.name[11:] for path in tmp_path.glob("trained/*")) == ["3", "4", "5"]

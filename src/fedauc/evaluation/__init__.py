@@ -2,6 +2,6 @@
 
 docs/operators/evaluation.md describes it.
 A member turns its scores into `counts` under a `layout`. The screener checks their `validity`, the
-leader opens what `disclosure` allows of their masked sum, and `figures` computes the `result`. If
-too many rows share a bin, the members count again under a `refinement` of the layout.
+leader opens what `differences` and `disclosure` allow of their masked sum, and `figures` computes
+the `result`. If too many rows share a bin, the members count again under a `refinement`.
 """

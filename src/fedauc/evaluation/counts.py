@@ -1,5 +1,6 @@
 """A member's update in an evaluation: exact counts, which it masks like a gradient."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -10,14 +11,13 @@ from fedauc.evaluation.layout import (
     AMOUNT_LIMB_BITS,
     AMOUNT_LIMB_COUNT,
     AMOUNT_UNIT,
+    MAX_LAST_LIMB,
     CountVectors,
     Layout,
 )
 from fedauc.masking.codec import UpdateCodec
 from fedauc.training.contract.payload import MAX_BATCH_ROWS, LocalUpdate
-
-# Per member and class. More could fail the range check, so a larger class is sampled.
-MAX_COUNTED_ROWS = 2**22
+from fedauc.training.member.batches import must_withhold_rows
 
 
 class ScoredRows(NamedTuple):
@@ -31,6 +31,9 @@ class ScoredRows(NamedTuple):
     def take_rows(self, rows: NDArray[np.bool_] | NDArray[np.intp]) -> "ScoredRows":
         return ScoredRows._make(values[rows] for values in self)
 
+    def split_classes(self) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        return np.flatnonzero(self.labels), np.flatnonzero(~self.labels)
+
 
 @dataclass(slots=True)
 class CountUpdate(LocalUpdate):
@@ -40,33 +43,41 @@ class CountUpdate(LocalUpdate):
         return self.gradients.view(np.int32).copy()  # The caller masks it in place.
 
 
-def compute_sample_steps(row_counts: NDArray[np.int64]) -> NDArray[np.int64]:
-    """A member that declares n rows counts n // step of them, and each has the weight `step`."""
-    return np.maximum(-(-row_counts // MAX_COUNTED_ROWS), 1)
-
-
 def count_rows(
     layout: Layout, rows: ScoredRows, row_ceilings: tuple[int, int] | None, min_class_rows: int = 1
 ) -> CountUpdate:
-    """A class above its ceiling is sampled, and one below `min_class_rows` is withheld."""
+    return count_row_parts(layout, [rows], row_ceilings, min_class_rows)
+
+
+def count_row_parts(
+    layout: Layout,
+    parts: Iterable[ScoredRows],
+    row_ceilings: tuple[int, int] | None,
+    min_class_rows: int,
+) -> CountUpdate:
+    """Only a class above its ceiling is sampled. `parts` is read twice, one part at a time."""
     counts = CountVectors(layout, np.zeros((2, layout.length), np.int32))
-    classes = np.flatnonzero(rows.labels), np.flatnonzero(~rows.labels)
-    row_counts = np.array([len(indexes) for indexes in classes])
-    row_counts = row_counts.clip(max=row_ceilings) if row_ceilings else row_counts
-    row_counts *= row_counts >= min_class_rows
-    for class_index, size in enumerate(row_counts // compute_sample_steps(row_counts)):
-        indexes = classes[class_index]
-        if size < len(indexes):
-            indexes = np.random.default_rng(0).choice(indexes, size, replace=False)
-        bins, segments = layout.find_bins(rows.scores[indexes]), rows.segment_indexes[indexes]
-        counts.histograms[class_index] = np.bincount(bins, minlength=layout.bin_count)
-        np.add.at(counts.segments[class_index], (segments[segments >= 0], bins[segments >= 0]), 1)
-        counts.segment_totals[class_index] = counts.segments[class_index].sum(axis=1)
-        if class_index == 0:
-            amounts = rows.amounts[indexes]
-            sums = [amounts[bins >= first].sum() for first in (*layout.first_alert_bins, 0)]
-            counts.amounts[0] = list(map(_split_limbs, sums))
-    positive, negative = row_counts.tolist()
+    sizes = _select_part_sizes(parts, row_ceilings, min_class_rows)
+    generator, amounts = np.random.default_rng(0), np.zeros(layout.amount_count)
+    for rows, part_sizes in zip(parts, sizes, strict=True):
+        for class_index, indexes in enumerate(rows.split_classes()):
+            if (size := part_sizes[class_index]) < len(indexes):
+                indexes = generator.choice(indexes, size, replace=False)
+            bins, segments = layout.find_bins(rows.scores[indexes]), rows.segment_indexes[indexes]
+            cells = np.bincount(
+                (segments + 1) * layout.bin_count + bins,
+                minlength=(layout.segment_count + 1) * layout.bin_count,
+            ).reshape(-1, layout.bin_count)
+            counts.histograms[class_index] += cells.sum(axis=0)
+            counts.segments[class_index] += cells[1:]
+            if class_index == 0:
+                for index, first_bin in enumerate([*layout.first_alert_bins, 0]):
+                    values = rows.amounts[indexes[bins >= first_bin]]
+                    amounts[index] += values.sum()
+                    counts.amount_row_counts[0, index] += np.count_nonzero(values)
+    counts.segment_totals[:] = counts.segments.sum(axis=2)
+    counts.amounts[0] = list(map(_split_limbs, amounts))
+    positive, negative = sizes.sum(axis=0).tolist()
     return CountUpdate(
         (positive, negative),
         (min(positive, MAX_BATCH_ROWS), min(negative, MAX_BATCH_ROWS)),
@@ -76,11 +87,28 @@ def count_rows(
     )
 
 
+def _select_part_sizes(
+    parts: Iterable[ScoredRows], row_ceilings: tuple[int, int] | None, min_class_rows: int
+) -> NDArray[np.int64]:
+    """Return how many rows to count, as [part_count, 2]. Rows with one score count as copies."""
+    sizes, scores = [[0, 0]], [np.empty(0, np.float32)] * 2
+    for rows in parts:
+        sizes.append(list(map(len, classes := rows.split_classes())))
+        for index, indexes in enumerate(classes):
+            if len(scores[index]) < min_class_rows:
+                scores[index] = np.union1d(scores[index], rows.scores[indexes])
+    ends = np.cumsum(sizes, axis=0)
+    row_counts = ends[-1].clip(max=row_ceilings) if row_ceilings else ends[-1]
+    if must_withhold_rows(np.minimum(list(map(len, scores)), row_counts), min_class_rows):
+        row_counts = np.zeros(2, np.int64)
+    return np.asarray(np.diff(ends * row_counts // ends[-1].clip(1), axis=0))
+
+
 def join_limbs(limbs: NDArray[np.int64]) -> NDArray[np.float64]:
     return np.asarray(AMOUNT_UNIT * limbs @ 2.0 ** (AMOUNT_LIMB_BITS * np.arange(limbs.shape[-1])))
 
 
 def _split_limbs(amount: float) -> list[int]:
-    value = round(min(amount / AMOUNT_UNIT, 2 ** (AMOUNT_LIMB_BITS * AMOUNT_LIMB_COUNT) - 1))
-    shifts = range(0, AMOUNT_LIMB_BITS * AMOUNT_LIMB_COUNT, AMOUNT_LIMB_BITS)
-    return [(value >> shift) % 2**AMOUNT_LIMB_BITS for shift in shifts]
+    *shifts, last_shift = range(0, AMOUNT_LIMB_BITS * AMOUNT_LIMB_COUNT, AMOUNT_LIMB_BITS)
+    value = round(min(float(amount) / AMOUNT_UNIT, MAX_LAST_LIMB << last_shift))
+    return [*((value >> shift) % 2**AMOUNT_LIMB_BITS for shift in shifts), value >> last_shift]

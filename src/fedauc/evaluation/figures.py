@@ -97,7 +97,7 @@ def describe_margin(members: list[MemberCounts], has_ceilings: bool) -> str:
     counts = np.array([member.row_counts for member in members])
     count = math.ceil(HOSTILE_SHARE * len(members))
     shares = np.sort(counts, axis=0)[-count:].sum(axis=0) / counts.sum(axis=0)
-    prefix = "" if has_ceilings else "No margin is enforced, because no member has ceilings. "
+    prefix = "" if has_ceilings else "No margin is enforced, because a class has no ceilings. "
     return (
         f"{prefix}Any {count} of the {len(members)} members have at most {shares[0]:.1%} of the "
         f"counted fraud rows and {shares[1]:.1%} of the legitimate rows. With false scores, they "
@@ -138,4 +138,5 @@ def summarize_result(result: EvaluationResult) -> EvaluationSummary:
         population_stability_index=result.drift.population_stability_index
         if result.drift
         else None,
+        weights_digest=result.weights_digest,
     )

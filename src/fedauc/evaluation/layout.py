@@ -3,6 +3,7 @@
     | score histogram | segments' row counts | amount sums | segments' score histograms |
     |<-------------- always opened -------->|<------- opened as `disclosure` allows --->|
 
+Each amount sum is followed by the count of its rows that have an amount.
 Each exported threshold is a bin edge, so the counts of its alerts are exact.
 """
 
@@ -20,7 +21,8 @@ SPACED_EDGE_COUNT = 4096  # Ordinary scores then need no `refinement`.
 RANGE_MARGIN = 0.5  # Of the held-out scores' range, on each side.
 MAX_SEGMENT_COUNT = 32
 # An amount sum is a fixed-point number in several limbs, so that no coordinate's sum wraps around.
-AMOUNT_LIMB_COUNT, AMOUNT_LIMB_BITS, AMOUNT_UNIT = 5, 16, 1e-6
+AMOUNT_LIMB_COUNT, AMOUNT_LIMB_BITS, AMOUNT_UNIT = 4, 16, 1e-6
+MAX_LAST_LIMB = 2**20  # It limits one member's sum to 2.9e14.
 
 Text = Annotated[str, msgspec.Meta(max_length=256)]
 
@@ -72,7 +74,7 @@ class Layout(msgspec.Struct, frozen=True, dict=True):
 
     @property
     def length(self) -> int:
-        amount_length = self.amount_count * AMOUNT_LIMB_COUNT
+        amount_length = self.amount_count * (AMOUNT_LIMB_COUNT + 1)
         return self.open_length + amount_length + self.segment_count * self.bin_count
 
     def find_bins(self, scores: NDArray[np.float32]) -> NDArray[np.intp]:
@@ -87,7 +89,8 @@ class CountVectors:
         parts = np.split(values, [layout.bin_count, layout.open_length, segments_start], axis=1)
         self.values = values
         self.histograms, self.segment_totals = parts[:2]
-        self.amounts = parts[2].reshape(len(values), layout.amount_count, AMOUNT_LIMB_COUNT)
+        amounts = parts[2].reshape(len(values), layout.amount_count, AMOUNT_LIMB_COUNT + 1)
+        self.amounts, self.amount_row_counts = amounts[..., :-1], amounts[..., -1]
         self.segments = parts[3].reshape(len(values), layout.segment_count, layout.bin_count)
 
 
@@ -108,8 +111,10 @@ def convert_from_ranks(ranks: NDArray[np.int64]) -> NDArray[np.float32]:
     return np.abs(ranks).astype(np.int32).view(np.float32) * np.sign(ranks).astype(np.float32)
 
 
-class EvaluationTask(msgspec.Struct, frozen=True):
+class EvaluationTask(msgspec.Struct, frozen=True, omit_defaults=True):
     """The broadcast of an evaluation's only round. Each refinement repeats that round."""
 
     layout: Layout
     model: bytes = b""  # An encoded `StoredModel`. Members keep their scores for a refinement.
+    trained_job_ids: tuple[int, ...] = ()  # The version's job and its ancestors, from the newest.
+    ignorable_fields: tuple[str, ...] = ()  # See `fedauc.wire`.

@@ -56,6 +56,7 @@ class EvaluationSummary(msgspec.Struct, frozen=True, kw_only=True):
     threshold_recall: float | None
     threshold_alert_rate: float | None
     population_stability_index: float | None
+    weights_digest: str = ""
 
 
 class EvaluationResult(Figures, frozen=True, kw_only=True):
@@ -74,3 +75,4 @@ class EvaluationResult(Figures, frozen=True, kw_only=True):
     drift: Drift | None
     members: list[MemberCounts]
     margin: str  # A sentence on what hostile members can change.
+    weights_digest: str = ""  # Equal for the versions that give the same scores.

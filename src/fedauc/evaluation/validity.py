@@ -10,16 +10,16 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.evaluation.counts import compute_sample_steps
 from fedauc.evaluation.layout import CountVectors, Layout
 from fedauc.masking.plan import FULL_LEVEL, Integers, SumPlan, create_plan, decode_plan, encode_plan
 from fedauc.masking.quantization import FULL_SCALE_ROWS, TYPICAL_NORM, Vectors
 from fedauc.masking.summaries import Summaries
-from fedauc.screening.admission import UNENROLLED_SHARE, convert_row_ceilings
+from fedauc.screening.admission import compute_unenrolled_limits, convert_row_ceilings
 
 RANGE_VECTOR_COUNT, SCORE_SET_COUNT, SEGMENT_SET_COUNT = 12, 40, 12
 UNIT_NORMS = TYPICAL_NORM, TYPICAL_NORM  # Under these, the screener's products are counts.
 REQUEST_PREFIX = b"counts:"  # No request of a training round starts with it.
+MAX_TOTAL_ROWS = 2**31 - 1  # Of a class. The sum of more could wrap around.
 TOLERANCE = 1e-12  # Relative. The screener's products are exact integers over a weight.
 
 RowCeilings = list[tuple[int, int] | None]
@@ -34,10 +34,11 @@ class CountPlan(NamedTuple):
 
 
 def complete_ceilings(row_ceilings: RowCeilings) -> RowCeilings:
-    """Limit each member without ceilings as training does, unless no member has any."""
-    totals = np.nansum(convert_row_ceilings(row_ceilings), axis=0)
-    positive, negative = np.ceil(UNENROLLED_SHARE * totals).astype(np.int64).tolist()
-    default = (positive, negative) if totals.any() else None
+    """Limit each member without ceilings as training does, in each class that has any."""
+    enrolled = convert_row_ceilings(row_ceilings)
+    limits = np.ceil(compute_unenrolled_limits(np.nan_to_num(enrolled), enrolled))
+    positive, negative = limits.clip(max=MAX_TOTAL_ROWS).astype(np.int64).tolist()
+    default = (positive, negative) if np.isfinite(limits).any() else None
     return [ceilings or default for ceilings in row_ceilings]
 
 
@@ -46,6 +47,11 @@ def create_vectors(layout: Layout, generator: np.random.Generator) -> Vectors:
     matrix = np.zeros((vector_count, layout.length), np.int8)
     ranges, scores, segments = np.split(matrix, [RANGE_VECTOR_COUNT, -SEGMENT_SET_COUNT])
     ranges[:] = generator.integers(-2, 2, ranges.shape) * generator.choice([-1, 1], ranges.shape)
+    # An honest member's products must pass the range check whatever its row count. So they have
+    # only the amounts' limbs, and the differences between the segments' totals and their bins.
+    factors = CountVectors(layout, ranges)
+    factors.histograms[:] = factors.amount_row_counts[:] = 0
+    factors.segments[:] = -factors.segment_totals[..., None]
     histograms = CountVectors(layout, scores).histograms
     histograms[:] = _draw_sets(histograms.shape, generator)
     histograms[0] = 1
@@ -71,12 +77,11 @@ def plan_counts(
     distrust_levels = np.zeros(len(indexes), np.int64)
     arguments = sizes, sizes.astype(np.float64), distrust_levels, has_screener, generator
     terms = decode_plan(create_plan(indexes, key_indexes, *arguments, min_sum_rows).data)
-    steps = compute_sample_steps(declared_counts)
-    weights = steps * (terms["group_index"] >= 0)
+    weights = (terms["group_index"] >= 0).astype(np.int64)
     terms["base_weight"], terms["score_group_index"] = weights, -1
     # The helper's rules then see the same weight per row in every term.
     terms["batch_size"] = terms["class_weight"] = FULL_SCALE_ROWS * weights
-    plan, row_counts = SumPlan(encode_plan(terms)), declared_counts // steps * weights
+    plan, row_counts = SumPlan(encode_plan(terms)), declared_counts * weights
     means = plan.compute_group_totals(row_counts) / plan.compute_group_totals(weights).clip(1)
     return CountPlan(plan, REQUEST_PREFIX + means.tobytes(), row_counts)
 

@@ -1,6 +1,7 @@
 """Scores the rows that did not train a version, within the member's consent, and counts them."""
 
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -13,28 +14,28 @@ from fedauc.client.model_file import TrainedModel
 from fedauc.client.scoring.scorer import Scorer
 from fedauc.data.batches.batch import Batch
 from fedauc.data.batches.selection import select_features
-from fedauc.data.encoding.distinct_ids import convert_to_hashes, convert_to_keys
 from fedauc.data.encoding.labels import LabelReader
 from fedauc.data.encoding.ranges import check_ranges
-from fedauc.data.encoding.row_ids import MISSING_ID_HASH, hash_ids
+from fedauc.data.encoding.segments import SegmentMatcher
 from fedauc.data.errors import DataError
-from fedauc.data.features.value_matching import KeyRules, ValueMatcher
-from fedauc.data.splitting.report_filter import hash_inputs
 from fedauc.data.splitting.row_hashes import exclude_columns
-from fedauc.data.storage.base import SourceFile, download_files
-from fedauc.data.storage.sources import create_empty_source_error, list_source_files
+from fedauc.data.storage.base import SourceFile, StorageError, download_files
+from fedauc.data.storage.sources import create_empty_source_error, scan_source
 from fedauc.data.tables.reading import open_table, report_read_errors
 from fedauc.deployment.config import MemberConfig
-from fedauc.evaluation.counts import CountUpdate, ScoredRows, count_rows
+from fedauc.errors import FedaucError
+from fedauc.evaluation.counts import CountUpdate, ScoredRows, count_row_parts
 from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask, Layout
 from fedauc.member.consent import CONSENT_FILE, ConsentError, check_job_settings, load_consent
-from fedauc.member.trained_rows import load_trained_rows
+from fedauc.member.data_checks import LocalFinding
+from fedauc.member.data_loader import DataLoader
+from fedauc.member.row_keys import hash_sampled_ids
+from fedauc.member.row_store import IdentifiedRows, RowStore
+from fedauc.member.trained_rows import TrainedRowFilter, TrainedRowNotes
+from fedauc.protocol.data_report import MAX_FINDING_LENGTH, DataFinding
 from fedauc.protocol.promoted_model import decode_stored_model
 from fedauc.training.contract.interface import MemberPlan
 from fedauc.wire import decode_strictly
-
-Hashes = NDArray[np.uint64]
-_NO_ROWS = ScoredRows(*(np.empty(0, dtype) for dtype in (np.bool_, np.float32, np.intp, float)))
 
 
 class RowCounter:
@@ -53,39 +54,69 @@ class RowCounter:
 class CountedRows(NamedTuple):
     counter: RowCounter
     columns: list[str]
-    checksum: str  # Of the checksums of the files that were read.
+    checksum: str  # Of the checksums of the files that were counted.
+    findings: list[LocalFinding]  # What was left out, although it may be untrained.
 
 
 def count_untrained_rows(
-    config: MemberConfig, source: str, plan: MemberPlan, broadcast: bytes
+    config: MemberConfig,
+    loader: DataLoader,
+    notes: TrainedRowNotes,
+    plan: MemberPlan,
+    broadcast: bytes,
 ) -> CountedRows:
-    """Pins no consent, and changes no file. One unreadable new file fails the whole call."""
+    """Pins no consent, and changes no file. An unreadable file is left out, as in training."""
     task = decode_strictly(broadcast, EvaluationTask)
-    settings = task.layout.settings
+    if not task.trained_job_ids:
+        raise FedaucError("the evaluation lacks trained_job_ids; upgrade the replicas first")
     model = TrainedModel(**msgspec.structs.asdict(decode_stored_model(task.model)))
     check_job_settings(plan.settings, config)
-    trained = load_trained_rows(config.state_directory, model.version, plan.trained_job_id or 0)
-    reader = _RowReader(config, model, settings)
-    if not (files := list_source_files(source).files):
-        raise create_empty_source_error(source)
-    new_files = {}
-    for file in files:
-        with report_read_errors(file.name):
-            if trained.files.isdisjoint([checksum := file.compute_checksum(), file.name]):
+    row_filter = notes.load_filter(
+        model.feature_spec, model.version, task.trained_job_ids, plan.trained_job_id or 0
+    )
+    reader = _RowReader(config, model, task.layout.settings, row_filter)
+    source, store, checksums = scan_source(loader.source), RowStore(config.state_root), []
+    errors, file_count = list(source.errors), len(source.files) + len(source.errors)
+    if source.is_absent:
+        raise create_empty_source_error(loader.source)
+    new_files: dict[str, SourceFile] = {}
+    for file in source.files:
+        with _collect_file_error(errors), report_read_errors(file.name):
+            if (checksum := file.compute_checksum()) not in row_filter.files:
+                new_files.pop(checksum, None)  # The last row of an ID counts, in path order.
                 new_files[checksum] = file
-    parts = []
-    for file in download_files(list(new_files.values())):
-        rows, hashes = _join_rows(list(reader.read_file(file)))
-        is_new = ~trained.mark_rows(hashes, rows.labels)
-        parts.append((rows.take_rows(is_new), hashes[is_new]))
+    for checksum, file in zip(new_files, download_files(list(new_files.values())), strict=True):
+        with _collect_file_error(errors):
+            store.add_file(reader.read_file(file))
+            checksums.append(checksum)
+    if errors and len(errors) == file_count:
+        raise errors[0]
     if load_consent(config.state_directory) != reader.consent:
         raise ConsentError(f"{CONSENT_FILE} changed while the files were read")
-    rows, hashes = _join_rows(parts)
-    if model.feature_spec.id_column:
-        rows = rows.take_rows(_select_distinct_rows(hashes, rows.labels))
-    limits = plan.row_ceilings, config.min_class_rows
-    counter = RowCounter(lambda layout: count_rows(layout, rows, *limits), task.layout)
-    return CountedRows(counter, reader.columns, xxh3_128_hexdigest("".join(new_files).encode()))
+    findings = []
+    if errors:
+        text = f"partitions left out as unreadable: {len(errors)} of {file_count}; the first: "
+        text = (text + loader.summarize_error(errors[0]))[:MAX_FINDING_LENGTH]
+        message = DataFinding(kind="unreadable", text=text, is_fault=True)
+        findings.append(LocalFinding(message, str(errors[0])))
+    if count := reader.ambiguous_row_count:
+        text = f"rows left out because they have no ID, and may have trained: {count:,}"
+        findings.append(LocalFinding(DataFinding(kind="copies", text=text)))
+    rows, limits = store.merge_ids(), (plan.row_ceilings, config.min_class_rows)
+    counter = RowCounter(lambda layout: count_row_parts(layout, rows, *limits), task.layout)
+    checksum = xxh3_128_hexdigest("".join(checksums).encode())
+    return CountedRows(counter, reader.columns, checksum, findings)
+
+
+@contextmanager
+def _collect_file_error(errors: list[DataError]) -> Iterator[None]:
+    try:
+        yield
+    except StorageError:  # Nothing is known about the file.
+        raise
+    except DataError as error:
+        error.__cause__ = error.__context__ = None  # A traceback would keep the rows alive.
+        errors.append(error.with_traceback(None))
 
 
 class _RowReader:
@@ -94,49 +125,64 @@ class _RowReader:
         config: MemberConfig,
         model: TrainedModel,
         settings: EvaluationSettings,
+        row_filter: TrainedRowFilter,
     ) -> None:
         spec, consent = model.feature_spec, load_consent(config.state_directory)
         withheld_columns = consent.check_job(model.label, spec)
+        own_columns = [model.label, *spec.column_names, *filter(None, [spec.id_column])]
         other_columns = exclude_columns(settings.list_columns(), spec.column_names)
+        other_columns += exclude_columns(row_filter.required_columns, own_columns + other_columns)
         if refused := exclude_columns(other_columns, consent.columns or ()):
             raise ConsentError(
                 f"no consent to the column {refused[0]!r}, which is not a feature of the version; "
                 "the member's owner can run `fedauc allow --column`"
             )
-        self.columns = exclude_columns([*spec.column_names, *other_columns], withheld_columns)
-        names = [model.label, *other_columns, *filter(None, [spec.id_column])]
-        selection = select_features(spec, names, converts_all_rows=True)
-        self._selection = replace(selection, withheld_columns=withheld_columns)
-        self.consent = consent
+        # An older ancestor's columns may have left the exports, or the consent.
+        older_columns = exclude_columns(row_filter.columns, own_columns + other_columns)
+        withheld_columns += consent.list_refused_columns(older_columns)
+        self.columns = exclude_columns(
+            [*spec.column_names, *other_columns, *older_columns], withheld_columns
+        )
+        names = [model.label, *other_columns, *older_columns, *filter(None, [spec.id_column])]
+        self._selection = replace(
+            select_features(spec, names, converts_all_rows=True),
+            optional_columns={*spec.optional_columns, *older_columns},
+            withheld_columns=withheld_columns,
+        )
+        self.consent, self.ambiguous_row_count = consent, 0
         self._model, self._settings, self._csv = model, settings, config.csv
-        self._scorer = Scorer(model, config.allowed_modules)
-        self._matcher = ValueMatcher(settings.segment_values, 0, KeyRules())
+        self._scorer, self._row_filter = Scorer(model, config.allowed_modules), row_filter
+        values = settings.segment_values
+        self._matcher = SegmentMatcher(spec, settings.segment_column or "", values)
+        self._segment_indexes = {self._matcher.compute_key(x): i for i, x in enumerate(values)}
 
-    def read_file(self, file: SourceFile) -> Iterator[tuple[ScoredRows, Hashes]]:
-        """Yield the labelled rows, and their hashes."""
-        spec, scorer = self._model.feature_spec, self._scorer
-        table = open_table(file, self._selection.columns, self._csv)
-        label_reader = LabelReader(self._model.label, spec.labels)
-        for batch in table.read_batches(self._selection) if table.row_count != 0 else ():
-            batch, labels = label_reader.select_rows(batch)
-            if not len(batch):
-                continue
-            check_ranges(batch, spec.ranges)
-            inputs = scorer.encoder.encode_batch(batch)
-            if spec.id_column:
-                hashes = convert_to_hashes(convert_to_keys(hash_ids(batch, spec.id_column)))
-            else:
-                hashes = hash_inputs(np.ascontiguousarray(inputs), spec)
-            scores = scorer.compute_scores(inputs)
-            rows = labels, scores, self._read_segments(batch), self._read_amounts(batch)
-            yield ScoredRows(*rows), hashes
-        label_reader.check_spellings()
+    def read_file(self, file: SourceFile) -> Iterator[IdentifiedRows]:
+        """Yield the labelled rows that did not train the version."""
+        spec, scorer, ambiguous_count = self._model.feature_spec, self._scorer, 0
+        with report_read_errors(file.name):
+            table = open_table(file, self._selection.columns, self._csv)
+            label_reader = LabelReader(self._model.label, spec.labels)
+            for batch in table.read_batches(self._selection):
+                batch, labels = label_reader.select_rows(batch)
+                if not len(batch):
+                    continue
+                check_ranges(batch, spec.ranges)
+                inputs, ids = scorer.encoder.encode_batch(batch), np.zeros(len(batch), np.uint64)
+                if spec.id_column:
+                    ids = hash_sampled_ids(batch, spec.id_column)
+                has_noted_id, is_ambiguous = self._row_filter.mark_rows(batch, ids, inputs)
+                ambiguous_count += int(is_ambiguous.sum())
+                scores, is_new = scorer.compute_scores(inputs), ~(has_noted_id | is_ambiguous)
+                rows = labels, scores, self._read_segments(batch), self._read_amounts(batch)
+                yield ScoredRows(*rows).take_rows(is_new), ids[is_new]
+            label_reader.check_spellings()
+        self.ambiguous_row_count += ambiguous_count
 
     def _read_segments(self, batch: Batch) -> NDArray[np.intp]:
-        if not (column := self._settings.segment_column):
+        if not self._settings.segment_column:
             return np.full(len(batch), -1)
-        texts, indexes = batch.read_categories(column)
-        return np.array(list(map(self._matcher.find_index, texts)), np.intp)[indexes]
+        _, keys, indexes = self._matcher.read_keys(batch)
+        return np.array([self._segment_indexes.get(key, -1) for key in keys], np.intp)[indexes]
 
     def _read_amounts(self, batch: Batch) -> NDArray[np.float64]:
         """A missing, infinite or negative amount counts as 0."""
@@ -146,16 +192,3 @@ class _RowReader:
         if is_invalid is not None:
             raise DataError("the column must hold numbers", batch.path, column=column)
         return np.where(np.isfinite(numbers) & (numbers > 0), numbers, 0).astype(np.float64)
-
-
-def _join_rows(parts: list[tuple[ScoredRows, Hashes]]) -> tuple[ScoredRows, Hashes]:
-    rows, hashes = zip((_NO_ROWS, np.empty(0, np.uint64)), *parts, strict=True)
-    return ScoredRows._make(map(np.concatenate, zip(*rows, strict=True))), np.concatenate(hashes)
-
-
-def _select_distinct_rows(id_hashes: Hashes, labels: NDArray[np.bool_]) -> NDArray[np.intp]:
-    """Of the rows with one ID, take the last fraud row, or else the last row, as training does."""
-    order = labels.argsort(kind="stable")[::-1]
-    is_selected = id_hashes == MISSING_ID_HASH
-    is_selected[order[np.unique(id_hashes[order], return_index=True)[1]]] = True
-    return np.flatnonzero(is_selected)

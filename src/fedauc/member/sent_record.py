@@ -1,18 +1,20 @@
 """A member's own record of what it sent: one JSON Lines file per job, under records/.
 
-A line is written before its message is sent. If the write fails, the line stays in memory until a
-later write succeeds, so a full disk does not stop the member.
+A line is written and synced before its message is sent. If that fails, the line stays in memory
+until a later write succeeds, so a full disk does not stop the member.
 """
 
 import logging
 import os
 from collections import deque
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
 
 from fedauc.errors import describe_error
+from fedauc.files import sync_path
 from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.member_messages import Assignment, Receipt, compute_payload_digest
 
@@ -26,8 +28,9 @@ _APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
 
 
 class SentRecord:
-    def __init__(self, member_directory: Path) -> None:
-        self._directory = member_directory / RECORD_DIRECTORY
+    def __init__(self, member_directory: Path, is_durable: bool = True) -> None:
+        self._directory, self._is_durable = member_directory / RECORD_DIRECTORY, is_durable
+        self._synced_job_id: int | None = None  # Its file's directory entries are synced.
         self._job_id = 0
         self._pending_lines: dict[int, deque[bytes]] = {}  # By job ID.
         self._update_id = (0, 0)
@@ -115,6 +118,14 @@ class SentRecord:
         try:
             while written_bytes < len(line):
                 written_bytes += os.write(descriptor, line[written_bytes:])
+            if self._is_durable:
+                os.fdatasync(descriptor)
+                if job_id != self._synced_job_id:
+                    # A named model's directory, and models/, may be new too.
+                    for directory in self._directory, *self._directory.parents[:3]:
+                        with suppress(PermissionError):  # The member did not create that one.
+                            sync_path(directory)
+                    self._synced_job_id = job_id
         except OSError:
             os.ftruncate(descriptor, os.fstat(descriptor).st_size - written_bytes)
             raise

@@ -1,111 +1,235 @@
-"""trained/: which files and rows each job had, so that an evaluation can leave them out.
+"""trained/: a note of the files and sampled rows of each job, which an evaluation leaves out.
 
-A job's file is named by the version on which the member joined it, so its rows have trained only
-later versions. It holds checksums and 64-bit hashes, and no cell value.
+Invariant: a row counts only if it is in no file, and equals no sampled row, that the member noted
+for the version's job or an ancestor. The note of the newest such job in which the member may have
+trained must exist and be comparable, or else the member declines.
+
+Rows with IDs are equal if their IDs are. Other rows are equal if their values are, even by chance.
+A note is named by the version on which the member joined the job, and by the job's ID. It holds
+checksums and 64-bit hashes, and no cell value.
 """
 
 import logging
-from collections.abc import Sequence
+import threading
+from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from weakref import WeakKeyDictionary
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.data.batches.batch import Batch
+from fedauc.data.batches.merging import merge_small_batches
 from fedauc.data.encoding.distinct_ids import convert_to_hashes
-from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.encoding.row_ids import MISSING_ID_HASH
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.partitions.samples import Partition
-from fedauc.data.splitting.report_filter import MAX_CHANCE_MATCH_SHARE, hash_inputs
+from fedauc.data.splitting.report_filter import hash_inputs
+from fedauc.data.splitting.row_hashes import Hashes, Mask
 from fedauc.errors import FedaucError, describe_error
-from fedauc.files import write_private_file
+from fedauc.files import sync_path, write_private_file
+from fedauc.member.row_keys import RowKey, create_row_key, hash_sampled_ids
 
 logger = logging.getLogger(__name__)
 
 TRAINED_DIRECTORY = "trained"
+FORMAT_VERSION = 2
 MAX_JOB_COUNT = 128
+_NAME_PATTERN = "[0-9]" * 10 + "-*[0-9]"
+_ID_HASH_STEP = 1 << 12  # Divides each result of `convert_to_hashes`.
+
+# A partition usually stays in the cache for a window's jobs, and is hashed once.
+_value_hashes: WeakKeyDictionary[Partition, tuple[RowKey, Hashes]] = WeakKeyDictionary()
 
 
 class UnknownRowsError(FedaucError):
     """The member cannot tell which rows trained a version."""
 
 
-class TrainedRows(msgspec.Struct, frozen=True):
-    files: set[str]  # Checksums. Also paths, if many rows have equal values.
-    row_hashes: bytes  # uint64: of the sampled rows' IDs, or else of their encoded values.
-    # The share of a class's rows that have a copy. As many new rows match `row_hashes` by chance.
-    copied_share: float = 0.0
-    format_version: int = 1
+class RowSet(msgspec.Struct, frozen=True):
+    """Both arrays are uint64, sorted and distinct."""
 
-    def mark_rows(self, hashes: NDArray[np.uint64], labels: NDArray[np.bool_]) -> NDArray[np.bool_]:
-        """Mark the trained rows of one file, unless chance explains them in both classes."""
-        known = np.frombuffer(self.row_hashes, np.uint64)  # Sorted by `load_trained_rows`.
-        is_known = known.searchsorted(hashes, "right") > known.searchsorted(hashes)
-        limits = 2 * self.copied_share * np.bincount(labels, minlength=2)
-        return is_known & (np.bincount(labels[is_known], minlength=2) > limits).any()
+    key: RowKey
+    id_hashes: bytes
+    value_hashes: bytes
+
+
+class TrainedRows(msgspec.Struct, frozen=True):
+    """One note, or the union of several."""
+
+    files: set[str]  # Checksums.
+    row_sets: list[RowSet] = []  # One per key.
+    # Format 1 has only these: of the IDs, or else of the inputs under a spec that it does not name.
+    row_hashes: bytes = b""
+    format_version: int = FORMAT_VERSION
+
+    def merge_rows(self, other: "TrainedRows") -> "TrainedRows":
+        row_sets = {item.key: item for item in self.row_sets}
+        for item in other.row_sets:
+            known = row_sets.get(item.key, item)
+            row_sets[item.key] = RowSet(
+                item.key,
+                _merge_hashes([known.id_hashes, item.id_hashes]),
+                _merge_hashes([known.value_hashes, item.value_hashes]),
+            )
+        row_hashes = _merge_hashes([self.row_hashes, other.row_hashes])
+        return TrainedRows(self.files | other.files, list(row_sets.values()), row_hashes)
+
+
+class TrainedRowFilter:
+    """Recognizes the rows that may have trained one version."""
+
+    def __init__(self, spec: FeatureSpec, rows: TrainedRows, required: TrainedRows) -> None:
+        """`rows` includes `required`, which is the note that the invariant requires."""
+        self.files = rows.files
+        self.columns = [name for item in rows.row_sets for name in item.key.list_columns()]
+        # Without one of these, a file cannot be compared with `required`.
+        self.required_columns = [
+            name for item in required.row_sets for name in item.key.list_columns()
+        ]
+        self._spec, self._id_column, self._rows = spec, create_row_key(spec).id_column, rows
+        self._lacks_value_hashes = bool(spec.id_column and required.row_hashes)
+
+    def mark_rows(
+        self, batch: Batch, id_hashes: Hashes, inputs: NDArray[np.float32]
+    ) -> tuple[Mask, Mask]:
+        """Return the rows that have a noted ID, and the others that no ID shows to be untrained.
+
+        `id_hashes` and `inputs` are those of the version's spec.
+        """
+        has_noted_id, is_ambiguous = np.zeros((2, len(batch)), np.bool_)
+        ids_by_column = {None: np.zeros_like(id_hashes), self._id_column: id_hashes}
+        for item in self._rows.row_sets:
+            if (column := item.key.id_column) and column not in ids_by_column:
+                ids_by_column[column] = hash_sampled_ids(batch, column)
+            has_id = ids_by_column[column] != MISSING_ID_HASH
+            has_noted_id |= has_id & _match_hashes(item.id_hashes, ids_by_column[column])
+            if len(rows := np.flatnonzero(~has_id)):
+                hashes = item.key.hash_values(batch.take_rows(rows) if has_id.any() else batch)
+                is_ambiguous[rows] |= _match_hashes(item.value_hashes, hashes)
+        if (known := self._rows.row_hashes) and self._spec.id_column:
+            has_noted_id |= _match_hashes(known, id_hashes)
+            is_ambiguous |= (id_hashes == MISSING_ID_HASH) & self._lacks_value_hashes
+        elif known:
+            hashes = hash_inputs(np.ascontiguousarray(inputs), self._spec)
+            is_ambiguous |= _match_hashes(known, hashes)
+        return has_noted_id, is_ambiguous & ~has_noted_id
 
 
 def describe_trained_rows(
-    partitions: Sequence[Partition], rows: MemberRows, spec: FeatureSpec
+    partitions: Sequence[Partition], _: object, spec: FeatureSpec
 ) -> TrainedRows:
     """`partitions` include those that the data checks left out, which no evaluation may count."""
-    files = {partition.checksum for partition in partitions}
-    if spec.id_column:
-        keys = np.concatenate([[], *(partition.priorities % 1 for partition in partitions)])
-        return TrainedRows(files, convert_to_hashes(keys).tobytes())
-    classes = [np.unique_counts(hash_inputs(sample, spec)) for sample in (rows[0], rows[1])]
-    share = max(counts[counts > 1].sum() / max(counts.sum(), 1) for _, counts in classes)
-    if share > MAX_CHANCE_MATCH_SHARE:
-        files.update(partition.path for partition in partitions)
-    return TrainedRows(files, b"".join(hashes.tobytes() for hashes, _ in classes), float(share))
+    key = create_row_key(spec)
+    unhashed = [item for item in partitions if _value_hashes.get(item, [None])[0] != key]
+    batches = merge_small_batches(item.sample for item in unhashed if len(item.sample))
+    hashes = np.concatenate([np.empty(0, np.uint64), *map(key.hash_values, batches)])
+    for item in unhashed:
+        _value_hashes[item] = key, hashes[: len(item.sample)].copy()
+        hashes = hashes[len(item.sample) :]
+    # A row without an ID has a random priority, which matches nothing.
+    ids = [convert_to_hashes(item.priorities % 1) for item in partitions if spec.id_column]
+    values = (_value_hashes[item][1] for item in partitions)
+    row_set = RowSet(key, _merge_hashes(ids), _merge_hashes(values))
+    return TrainedRows({item.checksum for item in partitions}, [row_set])
 
 
-def save_trained_rows(state_directory: Path, job_id: int, version: int, rows: TrainedRows) -> None:
-    """A failure does not stop the job. The member then declines to evaluate that job's versions."""
-    directory = state_directory / TRAINED_DIRECTORY
-    path = directory / f"{version:010d}-{job_id}"
-    try:
-        if path.exists():  # The member has joined again, perhaps with other files.
-            rows = _merge_rows([_read_file(path), rows])
-        write_private_file(path, msgspec.msgpack.encode(rows))
-        if len(paths := list(directory.iterdir())) > MAX_JOB_COUNT:
-            min(paths, key=lambda item: item.stat().st_mtime_ns).unlink()
-    except (OSError, UnknownRowsError) as error:
-        logger.warning("cannot record the rows of job %d: %s", job_id, describe_error(error))
-        with suppress(OSError):
-            for incomplete in directory.glob(f"*-{job_id}"):
-                incomplete.unlink()
+class TrainedRowNotes:
+    """A note stays in memory until it is synced to disk. Every method may run in a thread."""
+
+    def __init__(self, state_directory: Path) -> None:
+        self._directory = state_directory / TRAINED_DIRECTORY
+        self._unsaved: dict[str, TrainedRows] = {}  # By file name.
+        self._lock = threading.Lock()
+
+    def add_rows(self, job_id: int, version: int, rows: TrainedRows) -> None:
+        """A failed write does not stop the job. Call `save_notes` until it succeeds."""
+        name = f"{version:010d}-{job_id}"
+        with self._lock:
+            self._unsaved[name] = rows.merge_rows(old) if (old := self._unsaved.get(name)) else rows
+        if error := self.save_notes():
+            logger.warning("cannot record the rows of job %d: %s", job_id, describe_error(error))
+            with self._lock, suppress(OSError, UnknownRowsError):
+                # After a restart, the job's earlier notes would seem to be complete.
+                for path in self._directory.glob(f"*-{job_id}"):
+                    self._unsaved[path.name] = self._read_note(path.name)
+                    path.unlink()
+                sync_path(self._directory)
+
+    def save_notes(self) -> OSError | UnknownRowsError | None:
+        """Return the last error of the notes that remain unsaved."""
+        last_error = None
+        with self._lock:
+            for name in list(self._unsaved):
+                try:  # The file exists if the member has joined again, perhaps with other rows.
+                    data = msgspec.msgpack.encode(self._read_note(name))
+                    write_private_file(self._directory / name, data, is_durable=True)
+                    del self._unsaved[name]
+                    paths = self._directory.glob(_NAME_PATTERN)
+                    for path in sorted(paths, key=lambda x: -x.stat().st_mtime_ns)[MAX_JOB_COUNT:]:
+                        path.unlink()
+                except (OSError, UnknownRowsError) as error:
+                    last_error = error
+        return last_error
+
+    def load_filter(
+        self, spec: FeatureSpec, version: int, job_ids: Sequence[int], required_job_id: int
+    ) -> TrainedRowFilter:
+        """`job_ids` are those of the version's job and its ancestors, from the newest.
+
+        `required_job_id` is 0 if the member trained in none of them. The files of the other jobs
+        before `version` are not new either, so they are left out too.
+        """
+        rows = required = TrainedRows(set())
+        with self._lock:
+            names = {path.name for path in self._directory.glob(_NAME_PATTERN)} | {*self._unsaved}
+            ids_by_name = {name: int(name[11:]) for name in names if name[11:].isdecimal()}
+            _require_note(version, required_job_id, ids_by_name.values())
+            for name, job_id in ids_by_name.items():
+                if job_id in job_ids:
+                    rows = rows.merge_rows(note := self._read_note(name))
+                    required = required.merge_rows(note) if job_id == required_job_id else required
+                elif int(name[:10]) < version:
+                    rows.files.update(self._read_note(name).files)
+        if required.row_hashes and required_job_id != job_ids[0]:
+            has_ids = not (np.frombuffer(required.row_hashes, np.uint64) % _ID_HASH_STEP).any()
+            if not (has_ids and spec.id_column):  # Only the version's own job had `spec`.
+                _require_note(version, required_job_id, ())
+        return TrainedRowFilter(spec, rows, required)
+
+    def _read_note(self, name: str) -> TrainedRows:
+        path, unsaved = self._directory / name, self._unsaved.get(name)
+        if unsaved and not path.exists():
+            return unsaved
+        try:
+            rows = msgspec.msgpack.decode(path.read_bytes(), type=TrainedRows)
+        except msgspec.DecodeError as error:
+            raise UnknownRowsError(f"{TRAINED_DIRECTORY}/{name} is damaged; delete it") from error
+        if rows.format_version > FORMAT_VERSION:
+            raise UnknownRowsError(
+                f"{TRAINED_DIRECTORY}/{name} has format_version {rows.format_version}, and this "
+                f"release reads up to {FORMAT_VERSION}; install the release that wrote it"
+            )
+        return rows.merge_rows(unsaved) if unsaved else rows
 
 
-def load_trained_rows(state_directory: Path, version: int, required_job_id: int) -> TrainedRows:
-    """Return the rows of all jobs before `version`. `required_job_id` is 0 if there may be none.
-
-    All files of the required job count: a member may have lost one, and joined after `version`.
-    """
-    directory = state_directory / TRAINED_DIRECTORY
-    pattern = "[0-9]" * 10 + "-"
-    paths = set(directory.glob(f"{pattern}{required_job_id}"))
-    if required_job_id and not paths:
+def _require_note(version: int, required_job_id: int, noted_job_ids: Collection[int]) -> None:
+    if required_job_id and required_job_id not in noted_job_ids:
         raise UnknownRowsError(
             f"this member has no record of the rows of job {required_job_id}, which may have "
             f"trained version {version}; it can evaluate the versions of its next training job"
         )
-    paths |= {path for path in directory.glob(f"{pattern}*[0-9]") if int(path.name[:10]) < version}
-    return _merge_rows(list(map(_read_file, paths)))
 
 
-def _read_file(path: Path) -> TrainedRows:
-    try:
-        return msgspec.msgpack.decode(path.read_bytes(), type=TrainedRows)
-    except msgspec.DecodeError as error:
-        raise UnknownRowsError(f"{TRAINED_DIRECTORY}/{path.name} is damaged; delete it") from error
+def _merge_hashes(parts: Iterable[bytes | Hashes]) -> bytes:
+    arrays = (np.frombuffer(part, np.uint64) for part in parts)
+    hashes = np.sort(np.concatenate([np.empty(0, np.uint64), *arrays]))
+    return np.delete(hashes, np.flatnonzero(hashes[1:] == hashes[:-1])).tobytes()
 
 
-def _merge_rows(parts: list[TrainedRows]) -> TrainedRows:
-    hashes = np.frombuffer(b"".join({part.row_hashes for part in parts}), np.uint64)
-    files, share = (
-        {name for part in parts for name in part.files},
-        max((part.copied_share for part in parts), default=0.0),
-    )
-    return TrainedRows(files, np.unique(hashes).tobytes(), share)
+def _match_hashes(sorted_hashes: bytes, hashes: Hashes) -> Mask:
+    if not len(known := np.frombuffer(sorted_hashes, np.uint64)):
+        return np.zeros(len(hashes), np.bool_)
+    return np.asarray(known.take(known.searchsorted(hashes), mode="clip") == hashes)

@@ -129,8 +129,8 @@ def test_rewritten_and_copied_files_add_no_trained_row(cluster, first_day):
     shutil.copy(source / "day_1.parquet", source / "day_1_copy.parquet")
     pq.write_table(pq.read_table(source / "day_0.parquet")[::-1], source / "day_2.parquet")
     result = evaluate(cluster.client, 5)
-    # The report filter keeps about 1% of the old file's rows from training, so those count.
-    assert 0 <= result.fraud_row_count + result.legitimate_row_count - len(first_day) < 80
+    assert result.fraud_row_count + result.legitimate_row_count == len(first_day)
+    assert result.members[0].detail.endswith("no ID, and may have trained: 4,000")
 
 
 def test_small_difference_from_an_earlier_evaluation_is_not_opened(cluster, first_day):
@@ -139,6 +139,21 @@ def test_small_difference_from_an_earlier_evaluation_is_not_opened(cluster, firs
     pq.write_table(tables[1].filter(pc.field("label") == 1)[:1], source / "day_2.parquet")
     with pytest.raises(JobError, match=r"by only 1 fraud rows \(bank_0\)"):
         evaluate(cluster.client)
+
+
+def test_difference_of_one_member_is_not_opened(cluster, first_day):
+    evaluate(cluster.client)
+    source, tables = list(cluster.new_days.items())[-1]
+    pq.write_table(pa.concat_tables(tables), source / "day_1.parquet")
+    with pytest.raises(JobError, match="could reveal the rows of bank_4"):
+        evaluate(cluster.client)
+
+
+def test_unreadable_file_is_left_out(cluster, first_day):
+    (next(iter(cluster.new_days)) / "day_2.parquet").write_bytes(b"PAR1")
+    result = evaluate(cluster.client)
+    assert result.fraud_row_count + result.legitimate_row_count == len(first_day)
+    assert result.members[0].detail.startswith("partitions left out as unreadable: 1 of 3")
 
 
 def test_changed_amounts_are_drift(cluster, first_day):
@@ -211,6 +226,9 @@ def test_result_survives_a_failover_and_later_training(cluster, first_day):
     assert evaluate(cluster.client, 6).auc == expected.auc
     with pytest.raises(JobError, match="0 legitimate rows that did not train version 8"):
         evaluate(cluster.client, 8)
+    member, source = cluster.directory / "members/bank_0", next(iter(cluster.new_days))
+    output = cluster.run_command("member", member, "--data", source, "--check").stdout
+    assert f"the columns match job {job.job_id}" in output
 
 
 def test_member_without_its_record_declines(cluster, first_day):

@@ -3,13 +3,13 @@
 from collections.abc import Sequence
 
 from fedauc.arguments import list_names
+from fedauc.data.encoding.segments import SegmentMatcher
 from fedauc.data.features.spec import (
     CategoricalFeature,
     FeatureSpec,
     NumericFeature,
     normalize_column_name,
 )
-from fedauc.data.features.value_matching import KeyRules, ValueMatcher
 from fedauc.evaluation.layout import MAX_SEGMENT_COUNT, EvaluationSettings
 from fedauc.protocol.operator_errors import RequestError
 
@@ -38,8 +38,7 @@ def create_evaluation_settings(
             f"column {by!r} needs 1 to {MAX_SEGMENT_COUNT} segment values, but has {len(values)}; "
             "list them with --value"
         )
-    matcher = ValueMatcher(values, 0, KeyRules())
-    if len({matcher.hash_text(value) for value in values}) < len(values):
+    if len(set(map(SegmentMatcher(spec, by or "", values).compute_key, values))) < len(values):
         raise RequestError(f"two segment values of column {by!r} are spellings of one value")
     feature = features.get(normalize_column_name(weight_column or DEFAULT_WEIGHT_COLUMN))
     if isinstance(feature, NumericFeature) or (feature and weight_column):

@@ -37,6 +37,16 @@ def hash_ids(batch: Batch, column: str) -> NDArray[np.uint64]:
     return hashes
 
 
+def select_distinct_rows(
+    id_hashes: NDArray[np.uint64], labels: NDArray[np.bool_]
+) -> NDArray[np.intp]:
+    """Of the rows with one ID, take the last fraud row, or else the last row, as training does."""
+    order = labels.argsort(kind="stable")[::-1]
+    is_selected = id_hashes == MISSING_ID_HASH
+    is_selected[order[np.unique(id_hashes[order], return_index=True)[1]]] = True
+    return np.flatnonzero(is_selected)
+
+
 def _read_id_texts(batch: Batch, column: str) -> pa.Array:
     values = convert_to_plain_type(batch.get_column(column))
     if isinstance(values, pa.DictionaryArray):

@@ -19,6 +19,7 @@ MISSING_CATEGORY = ""
 MISSING_SPELLINGS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n", "-", "?")
 TRUE_SPELLINGS = ("true", "t", "yes", "y")
 FALSE_SPELLINGS = ("false", "f", "no", "n")
+BOOLEAN_DIGITS = dict.fromkeys(TRUE_SPELLINGS, "1") | dict.fromkeys(FALSE_SPELLINGS, "0")
 LEADING_CHARACTERS = " \t\r\n\u200b\ufeff'\"\u00ab\u00bb*"
 TRAILING_CHARACTERS = LEADING_CHARACTERS + "\0.,;:!\u3001\u3002"
 PLAIN_PUNCTUATION = {

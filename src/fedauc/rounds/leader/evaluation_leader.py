@@ -6,12 +6,15 @@ without it.
 
 import math
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from xxhash import xxh3_128_hexdigest
 
-from fedauc.evaluation.disclosure import count_differing_rows, select_opened_counts
+from fedauc.evaluation.differences import count_differing_rows, find_isolation
+from fedauc.evaluation.disclosure import OpeningHistory, Openings, select_opened_counts
 from fedauc.evaluation.figures import (
     add_weighted_recalls,
     compute_drift,
@@ -22,13 +25,22 @@ from fedauc.evaluation.figures import (
 from fedauc.evaluation.layout import CountVectors, EvaluationTask, Layout
 from fedauc.evaluation.refinement import MAX_REFINEMENT_COUNT, refine_layout
 from fedauc.evaluation.result import EvaluationResult, MemberCounts
-from fedauc.evaluation.validity import UNIT_NORMS, CountPlan, create_vectors, plan_counts
+from fedauc.evaluation.validity import (
+    MAX_TOTAL_ROWS,
+    UNIT_NORMS,
+    CountPlan,
+    create_vectors,
+    plan_counts,
+)
 from fedauc.masking.codec import UpdateCodec
 from fedauc.masking.leader import EpochMembers, LeaderAggregator
 from fedauc.masking.plan import Integers
 from fedauc.masking.quantization import Vectors
 from fedauc.masking.shares import SumShare, add_partial_sums
 from fedauc.masking.summaries import Summaries
+from fedauc.protocol.data_report import DataReport
+from fedauc.protocol.promoted_model import decode_stored_model
+from fedauc.replication.contract.interface import EntryUnavailableError
 from fedauc.rounds.leader.driver import Steps, SumRequest, create_secret_generator, run_task
 from fedauc.rounds.leader.epoch_leader import EpochLeader
 from fedauc.rounds.leader.epochs import Epochs
@@ -42,8 +54,9 @@ from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import EvaluationCommitted, Masking, Record, UpdateRecord
 from fedauc.training.contract.interface import OpenedSum, TrainingError
 
-MAX_COMPARED_EVALUATIONS = 64  # The newest ones of the same version.
-MAX_TOTAL_ROWS = 2**31 - 1  # Of a class. The sum of more could wrap around.
+READ_RETRY_SECONDS = 0.5
+NO_ROWS_DETAIL = "has no row that did not train this version, or fewer than its min_class_rows"
+MAX_DETAIL_FINDING_COUNT = 2  # An honest member has no more.
 
 
 class Refinement(NamedTuple):
@@ -84,23 +97,34 @@ class CountSum(MaskedSum):
         opened = OpenedSum(self._codec.create_empty_aggregate(0), summaries, b"")
         return opened, self.describe_masking(has_wrapped=False)
 
-    def open_counts(self) -> Steps[tuple[CountVectors, CountVectors]]:
+    def open_counts(self, openings: Openings) -> Steps[tuple[CountVectors, CountVectors]]:
         """Return the sum, with zeros where it stays closed, and which of its counts are opened."""
-        layout, epochs, length = self._layout, self._epochs, self._layout.open_length
+        layout, length = self._layout, self._layout.open_length
         sums = CountVectors(layout, np.zeros((2, layout.length), np.int64))
         difference = self._own_share[:, :length] - self.get_helper_sum().get_gradients()
         sums.values[:, :length] = difference.view(np.int32)
-        is_opened = select_opened_counts(layout, sums, self._min_sum_rows)
-        selection = np.packbits(is_opened.values).tobytes()
+        if layout.settings.weight_column:
+            # If few rows have an amount, even their counts by threshold would reveal their scores.
+            is_opened = CountVectors(layout, np.zeros((2, layout.length), np.bool_))
+            is_opened.amount_row_counts[0, -1] = True
+            yield from self._open_withheld_counts(sums, is_opened)
+            if sums.amount_row_counts[0, -1] >= self._min_sum_rows:
+                is_opened.amount_row_counts[0] = True
+                yield from self._open_withheld_counts(sums, is_opened)
+        is_opened = select_opened_counts(layout, sums, self._min_sum_rows, openings)
+        yield from self._open_withheld_counts(sums, is_opened)
+        return sums, is_opened
+
+    def _open_withheld_counts(self, sums: CountVectors, is_opened: CountVectors) -> Steps[None]:
+        epochs, selection = self._epochs, np.packbits(is_opened.values).tobytes()
+        self._withheld_share = None
         request = OpenWithheld(epochs.epoch_id, self.aggregator.version, selection)
         epochs.send_request(epochs.helper_id, request)
         while self._withheld_share is None:
             yield math.inf
         helper_share = np.frombuffer(self._withheld_share, np.uint32)
-        sums.values[is_opened.values] = (self._own_share[is_opened.values] - helper_share).view(
-            "i4"
-        )
-        return sums, is_opened
+        difference = self._own_share[is_opened.values] - helper_share
+        sums.values[is_opened.values] = difference.view(np.int32)
 
 
 class EvaluationLeader(EpochLeader):
@@ -114,18 +138,16 @@ class EvaluationLeader(EpochLeader):
         propose_record: Callable[[Record], int],
         refinement: Refinement | None,
         start_refinement: Callable[[Refinement], None],
+        get_report: Callable[[str], DataReport | None],
     ) -> None:
         super().__init__(environment, state, reader, epochs, stage_updates=lambda _: None)
         self._propose_record, self._start_refinement = propose_record, start_refinement
         task = msgspec.msgpack.decode(self._job.snapshot.broadcast, type=EvaluationTask)
-        self._layout = task.layout
-        self._refinement = refinement
-        version, finished = self._layout.settings.version, state.list_finished_evaluations()
-        repeated = [item for item in finished if item.evaluated_version == version]
-        self._same_version = list(map(reader.read_evaluation, repeated[-MAX_COMPARED_EVALUATIONS:]))
-        if refinement:
-            self._layout = refinement.layout
-            self._same_version.append(refinement.coarse_record.result)
+        self._layout = refinement.layout if refinement else task.layout
+        self._refinement, self._reader, self._get_report = refinement, reader, get_report
+        model, finished = decode_stored_model(task.model), state.list_finished_evaluations()
+        self._weights_digest = xxh3_128_hexdigest(model.weights + model.ensemble)
+        self._history = OpeningHistory(self._layout.settings, model.feature_spec)
         self._previous = reader.read_evaluation(finished[-1]) if finished else None
         self.participation.open_round(is_waiting_round=True, previous_findings=[])
         self._round = SumRound(self._context, next(round_ids))
@@ -139,6 +161,7 @@ class EvaluationLeader(EpochLeader):
 
     def _run_evaluation(self) -> Steps[None]:
         refinement = self._refinement
+        yield from self._read_history()
         try:
             record, sums = yield from self._run_round()
         except TrainingError:
@@ -156,6 +179,26 @@ class EvaluationLeader(EpochLeader):
         else:
             self._propose_record(record)
 
+    def _read_history(self) -> Steps[None]:
+        for job in self._state.list_finished_evaluations():
+            is_same = job.evaluation and job.evaluation.weights_digest == self._weights_digest
+            if is_same or job.evaluated_version == self._layout.settings.version:
+                record = yield from self._read_record(job.last_index)
+                self._history.add_result(record.result, record.amount_row_counts)
+        if self._refinement:
+            record = self._refinement.coarse_record
+            self._history.add_result(record.result, record.amount_row_counts)
+
+    def _read_record(self, index: int) -> Steps[EvaluationCommitted]:
+        """Let the event loop run first. An error would end the generator, so wait for a repair."""
+        yield -math.inf
+        while True:
+            with suppress(EntryUnavailableError):
+                record = self._reader.read_record(index)
+                assert isinstance(record, EvaluationCommitted)
+                return record
+            yield self._environment.get_monotonic_time() + READ_RETRY_SECONDS
+
     def _run_round(self) -> Steps[tuple[EvaluationCommitted, CountVectors]]:
         environment, layout, plan = self._environment, self._layout, self._job.plan
         generator = create_secret_generator(environment)
@@ -169,9 +212,12 @@ class EvaluationLeader(EpochLeader):
         is_counted = np.frombuffer(masking.levels, np.uint8).reshape(-1, 2) > 0
         members = self._list_members(updates, self._planned.row_counts * is_counted)
         self._require_rows(members)
-        sums, is_opened = yield from self._sum.open_counts()
-        result, job_id = self._create_result(members, sums, is_opened), self._job.job_id
-        return EvaluationCommitted(job_id, environment.replica_id, updates, masking, result), sums
+        self._require_difference(members)  # The screener may have left out some.
+        openings = self._history.list_openings({item.name: item.row_counts for item in members})
+        sums, is_opened = yield from self._sum.open_counts(openings)
+        result, leader_id = self._create_result(members, sums, is_opened), environment.replica_id
+        counts = (sums.amount_row_counts[0] * is_opened.amounts[0, :, 0]).tolist()
+        return EvaluationCommitted(result.job_id, leader_id, updates, masking, result, counts), sums
 
     def _plan_sum(
         self,
@@ -209,8 +255,9 @@ class EvaluationLeader(EpochLeader):
             f"train version {version}, and each class needs min_sum_rows={min_count} valid rows; "
             "evaluate after the members have added new files, and before the next training job"
         )
-        for status in ("declined", "excluded"):
-            if others := [member for member in members if member.status == status]:
+        noted = [item for item in members if item.detail not in ("", NO_ROWS_DETAIL)]
+        for status in ("declined", "excluded", "empty", "counted"):
+            if others := [member for member in noted if member.status == status]:
                 names = join_names([member.name for member in others])
                 reason += f"; {status}: {names} ({others[0].name}: {others[0].detail})"
         raise TrainingError(reason)
@@ -218,17 +265,25 @@ class EvaluationLeader(EpochLeader):
     def _require_difference(self, members: list[MemberCounts]) -> None:
         min_count = self._job.plan.settings.min_sum_rows
         current = {member.name: member.row_counts for member in members}
-        for earlier in reversed(self._same_version):
-            counts = {member.name: member.row_counts for member in earlier.members}
-            for name, count in zip(CLASS_NAMES, count_differing_rows(counts, current), strict=True):
-                if 0 < count < min_count:
-                    names = [key for key in current if current[key] != counts.get(key, (0, 0))]
-                    raise TrainingError(
-                        f"the members' counts differ from those of job {earlier.job_id} by only "
-                        f"{count} {name} rows ({join_names(names)}), which the difference of the "
-                        f"results would reveal; use `fedauc job report {earlier.job_id}` until "
-                        f"they differ by min_sum_rows={min_count}"
-                    )
+        earlier = self._history.row_counts
+        if (isolation := find_isolation(list(earlier.values()), current, min_count)) is None:
+            return
+        index, name = isolation
+        if name and (not earlier or sum(map(any, current.values())) == 1):
+            raise TrainingError(
+                f"only {name} has rows that did not train version {self._layout.settings.version}, "
+                "so the result would be that member's; evaluate after others have added new files"
+            )
+        counts = {key: count_differing_rows(item, current)[index] for key, item in earlier.items()}
+        job_id = min(reversed(counts), key=counts.__getitem__)
+        names = [key for key, pair in current.items() if pair != earlier[job_id].get(key, (0, 0))]
+        isolated = f"the rows of {name}" if name else f"under min_sum_rows={min_count} rows"
+        raise TrainingError(
+            f"the members' counts differ from those of job {job_id} by only {counts[job_id]} "
+            f"{CLASS_NAMES[index]} rows ({join_names(names)}), and a difference of the results "
+            f"could reveal {isolated}; use `fedauc job report {job_id}` until more members have "
+            "new rows"
+        )
 
     def _list_members(self, updates: list[UpdateRecord], counted: Integers) -> list[MemberCounts]:
         """`counted` is [len(updates), 2]."""
@@ -241,7 +296,10 @@ class EvaluationLeader(EpochLeader):
             members[name] = MemberCounts(name, "excluded", detail=finding.reason)
         for update, row_counts in zip(updates, counted.tolist(), strict=True):
             name, limits = self._names[update.member_index], ceilings[update.member_index]
-            members[name] = _describe_member(name, update.row_counts, tuple(row_counts), limits)
+            member = _describe_member(name, update.row_counts, tuple(row_counts), limits)
+            findings = report.findings if (report := self._get_report(name)) else []
+            details = member.detail, *(item.text for item in findings[:MAX_DETAIL_FINDING_COUNT])
+            members[name] = msgspec.structs.replace(member, detail="; ".join(filter(None, details)))
         return list(members.values())
 
     def _create_result(
@@ -249,7 +307,8 @@ class EvaluationLeader(EpochLeader):
     ) -> EvaluationResult:
         layout, job = self._layout, self._job
         figures = add_weighted_recalls(compute_figures(layout, sums.histograms), sums, is_opened)
-        margin = describe_margin(members, has_ceilings := all(job.plan.row_ceilings))
+        has_ceilings = all(pair and max(pair) < MAX_TOTAL_ROWS for pair in job.plan.row_ceilings)
+        margin = describe_margin(members, has_ceilings)
         if has_ceilings:
             ceilings = [job.plan.row_ceilings[job.members[member.name]] for member in members]
             margin += describe_excess(members, np.array(ceilings))
@@ -268,6 +327,7 @@ class EvaluationLeader(EpochLeader):
             drift=compute_drift(self._previous, figures) if self._previous else None,
             members=members,
             margin=margin,
+            weights_digest=self._weights_digest,
         )
 
 
@@ -275,8 +335,7 @@ def _describe_member(
     name: str, declared: tuple[int, int], counted: tuple[int, int], ceilings: tuple[int, int] | None
 ) -> MemberCounts:
     if not any(declared):
-        detail = "has no row that did not train this version, or fewer than its min_class_rows"
-        return MemberCounts(name, "empty", detail=detail)
+        return MemberCounts(name, "empty", detail=NO_ROWS_DETAIL)
     if ceilings and (declared[0] > ceilings[0] or declared[1] > ceilings[1]):
         return MemberCounts(name, "excluded", detail="declared more rows than its ceilings")
     if any(count and not kept for count, kept in zip(declared, counted, strict=True)):

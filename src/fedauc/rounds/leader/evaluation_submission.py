@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedauc.evaluation.layout import EvaluationTask, create_layout
 from fedauc.evaluation.validity import UNIT_NORMS, complete_ceilings
 from fedauc.protocol.job import JobSpec
-from fedauc.protocol.operator_messages import SubmitEvaluation
+from fedauc.protocol.operator_messages import Job, SubmitEvaluation
 from fedauc.protocol.promoted_model import encode_stored_model
 from fedauc.protocol.stored_model import create_member_spec
 from fedauc.rounds.state.model_state import ModelState
@@ -14,8 +14,12 @@ from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import JobDescription, JobQueued, JobStarted
 from fedauc.training.contract.interface import Snapshot, TrainingPlan
 
-# The keys that an evaluation takes from the job that trained its version.
-INHERITED_KEYS = ("label", "min_sum_rows", "quorum_fraction", "connect_timeout_seconds")
+# The keys that an evaluation takes from the job that trained its version. They include each key of
+# a member's `job_minimums`, so a member accepts the evaluation if it would accept that job.
+INHERITED_KEYS = (
+    *("label", "min_sum_rows", "sum_noise", "regularization"),
+    *("quorum_fraction", "connect_timeout_seconds", "slow_member_timeout_seconds"),
+)
 LOAD_TIMEOUT_SECONDS = 600.0  # Members score all of their new rows.
 DEADLINE_SECONDS = 900.0
 
@@ -65,8 +69,12 @@ def start_evaluation(
 ) -> JobStarted:
     assert queued.evaluation is not None
     model = replace(reader.read_model(queued.evaluation.version), feature_spec=queued.feature_spec)
+    ancestry = _list_ancestry(state, model.version)
     task = EvaluationTask(
-        create_layout(queued.evaluation, model.metrics), encode_stored_model(model)
+        create_layout(queued.evaluation, model.metrics),
+        encode_stored_model(model),
+        tuple(job.job_id for job in ancestry),
+        ignorable_fields=("trained_job_ids",),
     )
     ceilings = _list_ceilings(state)
     plan = TrainingPlan(
@@ -75,7 +83,7 @@ def start_evaluation(
         start_version=state.version,
         row_ceilings=complete_ceilings(ceilings),
         probe_rows=b"",
-        trained_job_ids=_list_trained_job_ids(state, reader, model.version),
+        trained_job_ids=_list_trained_job_ids(state, reader, ancestry),
     )
     snapshot = Snapshot(
         weights=b"",
@@ -98,14 +106,35 @@ def start_evaluation(
     return JobStarted(**fields, plan=plan, snapshot=snapshot, chunk_indexes={}, chunk_digests=[])
 
 
-def _list_trained_job_ids(state: ModelState, reader: RecordReader, version: int) -> list[int]:
-    """A member of the version's job may have trained in it, unless its newest update is older."""
-    job, job_ids = reader.find_job(version), [0] * len(state.roster)
-    for index in reader.read_description(job).members.values():
-        if update := state.accepted.get(index):
-            job_ids[index] = (
-                update.job_id if update.base_version < job.start_version else job.job_id
-            )
+def _list_ancestry(state: ModelState, version: int) -> list[Job]:
+    """Return the job of `version`, the job of that job's warm start, and so on."""
+    ancestry: list[Job] = []
+    for job in reversed(state.jobs):
+        if job.start_version < version <= job.last_version:
+            ancestry.append(job)
+            if not job.parent_version:
+                break
+            version = job.parent_version
+    return ancestry
+
+
+def _list_trained_job_ids(
+    state: ModelState, reader: RecordReader, ancestry: list[Job]
+) -> list[int]:
+    """Return for each member the newest job of `ancestry` in which it may have trained, or 0.
+
+    Only each member's newest update is known. It may have trained in any earlier job that had it.
+    """
+    job_ids, pending = [0] * len(state.roster), dict(state.accepted)
+    for job in ancestry:
+        indexes = [i for i, update in pending.items() if update.base_version >= job.start_version]
+        if not indexes:
+            continue
+        description = reader.read_description(job)
+        for index in set(description.members.values()).intersection(indexes):
+            job_ids[index] = job.job_id
+            del pending[index]
+        pending = {i: update for i, update in pending.items() if i < len(description.row_ceilings)}
     return job_ids
 
 

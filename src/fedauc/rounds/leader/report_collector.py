@@ -52,6 +52,10 @@ class ReportCollector:
         else:
             self._deferred_keys.add(key)
 
+    def get_report(self, name: str) -> DataReport | None:
+        report = self._newest.get((name, DataReport))
+        return report if isinstance(report, DataReport) else None
+
     def release_messages(
         self,
         record: VersionCommitted | EvaluationCommitted | JobAborted,

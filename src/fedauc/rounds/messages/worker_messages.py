@@ -10,7 +10,7 @@ from fedauc.masking.shares import SumShare
 from fedauc.pki.allowlist import Allowlist
 from fedauc.pki.identity import Identity
 from fedauc.protocol.data_report import DataReport
-from fedauc.protocol.member_messages import Decline, HelperKey, RoundModel, WorkerHost
+from fedauc.protocol.member_messages import Decline, HelperKey, RoundModel, Schema, WorkerHost
 from fedauc.protocol.promoted_model import PromotedModel
 from fedauc.rounds.messages.role_messages import HelperRequest, HelperResult, RoutedMessage
 from fedauc.rounds.state.records import UpdateRecord
@@ -48,6 +48,8 @@ class JobAnnouncement(Message, frozen=True):
 
 class LoadJob(JobAnnouncement, frozen=True):
     """Replaces the model's job. A local worker then gets its held-out shard as `AddChunks`."""
+
+    training_schema: Schema | None = None  # In an evaluation, that of the newest training job.
 
 
 class AddChunks(Message, frozen=True):

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import msgspec
 
-from fedauc.protocol.member_messages import Decline, RoundModel
+from fedauc.protocol.member_messages import Decline, RoundModel, Schema
 from fedauc.protocol.operator_messages import Job
 from fedauc.protocol.promoted_model import PromotedModel, compute_model_digest, encode_stored_model
 from fedauc.protocol.stored_model import create_member_spec
@@ -186,6 +186,12 @@ class ModelFeed:
                 self._promoted = PromotedModel(log_index, compute_model_digest(data), data)
         return self._promoted
 
+    def _read_training_schema(self) -> Schema:
+        job = next(job for job in reversed(self._state.jobs) if not job.evaluated_version)
+        record = self._reader.read_description(job)
+        spec = msgspec.structs.replace(record.feature_spec, split=None)
+        return Schema(job.job_id, record.settings["label"], spec)
+
     def _send_job(self, job: Job, workers: dict[int, WorkerModel]) -> None:
         environment, record = self._environment, self._reader.read_job(job)
         message = LoadJob(
@@ -196,6 +202,7 @@ class ModelFeed:
             msgspec.structs.replace(record.feature_spec, split=None),  # Members receive it.
             msgspec.structs.replace(record.plan, probe_rows=b""),  # A host gets no held-out row.
             record.members,
+            self._read_training_schema() if job.evaluated_version else None,
         )
         environment.send(list(workers), message)
         log_indexes = [record.chunk_indexes[digest] for digest in record.chunk_digests]

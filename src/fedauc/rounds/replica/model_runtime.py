@@ -269,8 +269,9 @@ class ModelRuntime:
             self._epochs,
             self._proposer.round_ids,
         )
+        evaluation_inputs = self._refinement, self._refine_bins, self._get_reports().get_report
         leader = (
-            EvaluationLeader(*inputs, self._propose_record, self._refinement, self._refine_bins)
+            EvaluationLeader(*inputs, self._propose_record, *evaluation_inputs)
             if job.evaluated_version
             else JobLeader(
                 *inputs, self._propose_record, self.feed.stage_updates, self._prepare_review

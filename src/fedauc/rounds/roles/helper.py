@@ -92,7 +92,7 @@ class Helper:
         return MaskSum(message.epoch_id, message.version, total)
 
     def open_withheld_values(self, message: OpenWithheld) -> WithheldShare:
-        total, self._withheld = self._withheld, None
+        total = self._withheld
         if total is None or message.version != self._aggregator.version:
             raise RefusedOpeningError(f"version {message.version} has no withheld values")
         values = total.get_gradients().ravel()

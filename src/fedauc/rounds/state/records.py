@@ -198,6 +198,9 @@ class EvaluationCommitted(BaseRecord, frozen=True):
     updates: list[UpdateRecord]
     masking: Masking
     result: EvaluationResult
+    # For `OpeningHistory`: of the fraud alerts of each threshold, and then of all fraud rows, those
+    # that have an amount. It is 0 where the amount stayed closed.
+    amount_row_counts: list[int] = []
 
 
 class ArchivedVersion(_VersionHeader, frozen=True, kw_only=True):

@@ -65,8 +65,10 @@ class ModelWorker:
         self.subscriptions = self._create_subscriptions()
 
     def create_schema(self) -> Schema:
-        job = self._shard.job if self._shard else None
-        return Schema(job.job_id, job.label, job.feature_spec) if job else Schema()
+        if self._shard is None:
+            return Schema()
+        job = self._shard.job
+        return job.training_schema or Schema(job.job_id, job.label, job.feature_spec)
 
     def handle_member_message(
         self, link: MemberLink, message: HelperUpload | DataReport | Decline | Update

@@ -126,6 +126,8 @@ class _ReceiveRecordingSession(RecordedSession):
 
 
 class SimulatedMember(Member):
+    syncs_records = False  # Hundreds of them share one event loop and one disk.
+
     def __init__(self, supervisor: MemberSupervisor) -> None:
         self._context = context = supervisor.context
         super().__init__(supervisor.config, context.executor)

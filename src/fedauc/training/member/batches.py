@@ -1,5 +1,7 @@
 """The size of a member's batch, and its rows. Equal rows count as separate transactions."""
 
+from collections.abc import Iterable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -10,6 +12,11 @@ from fedauc.masking.plan import MIN_GROUP_ROWS
 from fedauc.training.contract.payload import MAX_BATCH_ROWS
 
 Indexes = NDArray[np.intp]
+
+
+def must_withhold_rows(distinct_row_counts: Iterable[int], min_class_rows: int) -> bool:
+    """Withholding only the rare class would make this member's features predict the label."""
+    return any(0 < count < min_class_rows for count in distinct_row_counts)
 
 
 def compute_sampling_rate(

@@ -22,7 +22,11 @@ from fedauc.training.contract.broadcast import Broadcast, decode_broadcast, is_b
 from fedauc.training.contract.imputation import impute_rows
 from fedauc.training.contract.interface import LocalTrainer, MemberPlan, TrainingError
 from fedauc.training.contract.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, LocalUpdate
-from fedauc.training.member.batches import compute_sampling_rate, select_batch_indexes
+from fedauc.training.member.batches import (
+    compute_sampling_rate,
+    must_withhold_rows,
+    select_batch_indexes,
+)
 from fedauc.training.member.boosting import BoostingMember
 from fedauc.training.member.hard_negatives import HardNegativeSampler
 from fedauc.training.member.shared_scores import MAX_REUSE_ROUND_COUNT, hide_scores
@@ -60,8 +64,7 @@ class MemberTrainer:
         self._objective, self._min_class_rows = settings.objective, min_class_rows
         self._hard_negatives = HardNegativeSampler(rows.negative)
         self._class_rows = rows.positive, rows.negative
-        # Withholding only the rare class would make this member's features predict the label.
-        is_withheld = any(0 < len(sample) < min_class_rows for sample in self._class_rows)
+        is_withheld = must_withhold_rows(map(len, self._class_rows), min_class_rows)
         self._row_counts = (0, 0) if is_withheld else rows.row_counts
         rows = rows._replace(row_counts=self._row_counts)
         self._boosting = BoostingMember(plan, self._model, rows, min_class_rows)

@@ -1,0 +1,182 @@
+"""Runs random sequences of evaluations, and solves for the rows that their differences isolate."""
+
+from itertools import product
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedauc.algorithms.metrics import compute_metrics
+from fedauc.data.features.spec import CategoricalFeature, FeatureSpec
+from fedauc.evaluation.counts import count_rows
+from fedauc.evaluation.differences import count_differing_rows, find_isolation
+from fedauc.evaluation.disclosure import OpeningHistory, select_opened_counts
+from fedauc.evaluation.figures import add_weighted_recalls, compute_figures
+from fedauc.evaluation.layout import EvaluationSettings, create_layout
+from fedauc.evaluation.result import EvaluationResult, MemberCounts
+from testing.count_sums import create_rows, get_counts
+
+MIN_ROWS, VALUES = 32, ("a", "b", "c", "d")
+SPEC = FeatureSpec((CategoricalFeature("s", VALUES),))
+METRICS = compute_metrics(*np.random.default_rng(0).normal([[2], [0]], size=(2, 5000)).astype("f4"))
+
+
+def find_smallest_support(vectors):
+    """Return the fewest rows of a nonzero combination with the coefficients -1, 0 and 1."""
+    atoms, sizes = np.unique(np.unique(vectors, axis=0), axis=1, return_counts=True)
+    supports = (np.array(list(product((-1, 0, 1), repeat=len(atoms)))) @ atoms != 0) @ sizes
+    return supports[supports > 0].min()
+
+
+def name_counts(counts):
+    return {f"m{index}": (int(count), 100 * int(count > 0)) for index, count in enumerate(counts)}
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_no_combination_of_sums_isolates_a_member_or_few_rows(seed):
+    generator = np.random.default_rng(seed)
+    days = generator.choice([0, 3, 20, 60], (3, 6), p=[0.1, 0.2, 0.3, 0.4]).cumsum(axis=0) + 1
+    owners, ranks = np.nonzero(np.arange(days.max()) < days[-1][:, None])
+    accepted, vectors = [], []
+    for _ in range(10):  # Members are absent, or are late with a day's file.
+        day = generator.integers(3) - (generator.random(6) < 0.15)
+        counts = days[day.clip(0), np.arange(6)] * (generator.random(6) < 0.85)
+        if counts.any() and not find_isolation(accepted, name_counts(counts), MIN_ROWS):
+            accepted.append(name_counts(counts))
+            vectors.append((ranks < counts[owners]).astype(int))
+    matrix = np.array(vectors)
+    assert find_smallest_support(matrix) >= MIN_ROWS
+    rank = np.linalg.matrix_rank(matrix)
+    assert all(np.linalg.matrix_rank(matrix[:, owners != index]) == rank for index in range(6))
+
+
+@pytest.mark.parametrize(
+    ("sequence", "expected"),
+    [
+        ([(50, 50, 50), (50, 50, 50)], None),
+        ([(50, 50, 50), (70, 70, 50)], None),
+        ([(50, 50, 50, 50), (50, 50, 0, 0)], None),
+        ([(50, 50, 50), (50, 50, 0)], (0, "m2")),
+        ([(50, 50, 0), (50, 50, 50)], (0, "m2")),
+        ([(50, 50, 50), (60, 60, 60)], (0, None)),
+        ([(50, 0, 0)], (1, "m0")),
+        ([(50,)], None),
+        ([(50, 50, 50, 50, 50), (50, 50, 0, 0, 0), (0, 0, 50, 50, 0)], (0, "m4")),
+        ([(40 * day, 50 * day, 9) for day in range(1, 50)] + [(40, 51, 9)], (0, None)),
+    ],
+)
+def test_last_sum_of_a_sequence(sequence, expected):
+    *earlier, current = map(name_counts, sequence)
+    assert find_isolation(earlier, current, MIN_ROWS) == expected
+
+
+@pytest.mark.parametrize("has_sliding_window", [False, True])
+def test_daily_evaluations_of_one_version_are_opened(has_sliding_window):
+    generator = np.random.default_rng(0)
+    totals = generator.poisson(generator.lognormal(0, 1.5, (300, 1)) * [1, 500], (60, 300, 2))
+    totals, earlier = totals.cumsum(axis=0), []
+    totals[30:] -= has_sliding_window * totals[:30]
+    for counts in totals * (generator.random((60, 300, 1)) < 0.98):
+        current = {str(index): tuple(pair) for index, pair in enumerate(counts.tolist())}
+        assert find_isolation(earlier, current, MIN_ROWS) is None
+        earlier.append(current)
+
+
+def test_differing_rows_do_not_cancel_between_members():
+    earlier = {"a": (10, 100), "b": (5, 50), "c": (3, 7)}
+    assert count_differing_rows(earlier, {"a": (12, 100), "b": (3, 50)}) == [7, 7]
+
+
+def evaluate_rows(results, rows, values=(), weight_column=None):
+    """Append the result and its `amount_row_counts` to `results`, and return the result."""
+    settings = EvaluationSettings(
+        version=1, segment_column="s", segment_values=tuple(values), weight_column=weight_column
+    )
+    history, layout = OpeningHistory(settings, SPEC), create_layout(settings, METRICS)
+    for arguments in results:
+        history.add_result(*arguments)
+    listed = [value.lower() for value in values]
+    indexes = np.array([listed.index(value) if value in listed else -1 for value in VALUES])
+    update = count_rows(layout, rows._replace(segment_indexes=indexes[rows.segment_indexes]), None)
+    sums, openings = get_counts(layout, update), history.list_openings({"m": update.row_counts})
+    is_opened = select_opened_counts(layout, sums, MIN_ROWS, openings)
+    figures = add_weighted_recalls(compute_figures(layout, sums.histograms), sums, is_opened)
+    segments = sums.segments * is_opened.segments
+    result = EvaluationResult(
+        **msgspec.structs.asdict(figures),
+        **{"job_id": len(results), "model_name": "", "version": 1, "created_at": 0, "margin": ""},
+        settings=settings,
+        member_count=1,
+        segments={x: compute_figures(layout, segments[:, i]) for i, x in enumerate(values)},
+        drift=None,
+        members=[MemberCounts("m", "counted", update.row_counts)],
+    )
+    results.append((result, (sums.amount_row_counts[0] * is_opened.amounts[0, :, 0]).tolist()))
+    return result
+
+
+def create_fraud_rows(generator, segment_indexes):
+    """The first 100 rows are legitimate."""
+    labels = np.arange(100 + len(segment_indexes)) >= 100
+    rows = create_rows(labels, generator.normal(2 * labels))
+    return rows._replace(segment_indexes=np.concatenate([np.zeros(100, int), segment_indexes]))
+
+
+def draw_days(generator):
+    """Return the rows of up to three days, and each day's end."""
+    sizes = generator.choice([0, 1, 5, 40, 70, 150], (generator.integers(1, 4), len(VALUES)))
+    sizes[:, 0] += MIN_ROWS  # No segment nearly equals a day: see tests/known_issues.
+    indexes = np.tile(np.arange(len(VALUES)), len(sizes)).repeat(sizes.ravel())
+    return create_fraud_rows(generator, indexes), 100 + sizes.sum(axis=1).cumsum()
+
+
+@pytest.mark.parametrize("seed", range(150))
+def test_no_combination_of_segments_isolates_few_rows(seed):
+    generator, results, vectors = np.random.default_rng(seed), [], []
+    rows, ends = draw_days(generator)
+    for end in generator.choice(ends, 4):
+        values = generator.choice([*VALUES], generator.integers(1, 4), replace=False).tolist()
+        values = [value.upper() if generator.integers(2) else value for value in values]
+        result = evaluate_rows(results, rows.take_rows(np.arange(end)), values)
+        vectors.append(is_counted := rows.labels & (np.arange(len(rows.labels)) < end))
+        for value, figures in result.segments.items():
+            if figures.fraud_row_count:
+                vectors.append(is_counted & (rows.segment_indexes == VALUES.index(value.lower())))
+    assert find_smallest_support(np.array(vectors, np.int8)) >= MIN_ROWS
+
+
+def test_harmless_segments_are_opened_in_any_order():
+    rows, results = create_fraud_rows(np.random.default_rng(0), np.arange(400) % 4), []
+    for end, values in product((300, 500), ([], ["a"], ["b"], ["a"], VALUES, ["c"])):
+        segments = evaluate_rows(results, rows.take_rows(np.arange(end)), values).segments
+        assert all(item.fraud_row_count == (end - 100) // 4 for item in segments.values())
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_no_combination_of_amounts_isolates_few_rows(seed):
+    generator, results, vectors = np.random.default_rng(seed), [], []
+    rows, ends = draw_days(generator)
+    shares = generator.choice([0.01, 0.3, 1], len(ends))
+    has_amount = (
+        generator.random(ends[-1]) < shares[ends.searchsorted(np.arange(ends[-1]), "right")]
+    )
+    rows = rows._replace(amounts=1.0 * has_amount)
+    for end in generator.choice(ends, 3):
+        result = evaluate_rows(results, rows.take_rows(np.arange(end)), weight_column="amount")
+        is_counted = rows.labels & has_amount & (np.arange(ends[-1]) < end)
+        scores = [item.score for item in result.thresholds if item.weighted_recall is not None]
+        vectors += [is_counted & (rows.scores > x) for x in [*scores, *[-np.inf] * bool(scores)]]
+    if vectors:
+        matrix = np.unique(np.array(vectors, np.int8), axis=0)
+        for _ in range(20):  # All combinations of that many vectors would take too long.
+            subset = generator.permutation(matrix)[:7]
+            assert not subset.any() or find_smallest_support(subset) >= MIN_ROWS
+
+
+def test_amounts_need_enough_rows_that_have_one():
+    rows = create_fraud_rows(np.random.default_rng(0), np.zeros(900, int))
+    for amount_count in 1, MIN_ROWS - 1, 900:
+        amounts = 1.0 * (np.arange(1000) >= 1000 - amount_count)
+        result = evaluate_rows([], rows._replace(amounts=amounts), weight_column="amount")
+        is_opened = any(item.weighted_recall is not None for item in result.thresholds)
+        assert is_opened == (amount_count == 900)
