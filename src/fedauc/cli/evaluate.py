@@ -201,6 +201,8 @@ def _print_metrics(evaluations: dict[str, "Evaluation"], is_untrained: bool) -> 
         f"{'Rows that the split rule never trains on' if is_untrained else 'All rows'}: "
         f"{first.fraud_row_count:,} fraud and {first.legitimate_row_count:,} legitimate rows"
     )
+    if first.merged_row_count and not is_untrained:
+        print(f"{first.merged_row_count:,} more rows repeat the ID of one of these")
     if is_untrained:
         print(
             "; ".join(filter(None, [f"{first.excluded_row_count:,} rows are left out", first.note]))

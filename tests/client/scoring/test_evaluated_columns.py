@@ -12,6 +12,8 @@ from sklearn.metrics import recall_score, roc_auc_score
 
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.api import FedaucError, compare_models, evaluate_model, predict_table, save_model
+from fedauc.client.scoring import evaluation as evaluation_module
+from testing.card_tables import ID_COLUMN
 from testing.split_tables import create_window, mark_parts, read_table, set_column, write_table
 from tests.client.support import create_basis_model
 
@@ -68,6 +70,67 @@ def test_segments_and_weighted_recall(scored, source, by, values, weight_column,
             is_alert = scores[rows] > outcome.score
             expected = recall_score(LABELS[rows], is_alert, sample_weight=weights[rows])
             assert outcome.weighted_recall == pytest.approx(expected) and 0 < expected < 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_spellings_of_one_value_have_one_segment(scored, tmp_path, seed):
+    generator = np.random.default_rng(seed)
+    flags = generator.integers(2, size=len(TABLE))
+    spellings = {
+        "x0": [(0, 1), (False, True), ("N", "Y"), ("0.0", "1.00")],
+        "channel": [("chip", "online"), ("CHIP", "Online"), ("chip.", "'online'")],
+        "mcc": [(742, 5411), ("0742", "5411"), (742.0, 5411.0)],
+    }
+    for index, rows in enumerate(np.array_split(np.arange(len(TABLE)), 6)):
+        table = TABLE.take(rows)
+        for column, pairs in spellings.items():
+            table = set_column(
+                table, column, np.array(pairs[(index + seed) % len(pairs)])[flags[rows]]
+            )
+        path = tmp_path / f"{index}.{generator.choice(['csv', 'parquet'])}"
+        pa.csv.write_csv(table, path) if path.suffix == ".csv" else write_table(path, table)
+    for column in spellings:
+        segments = evaluate_model(scored[0], tmp_path, all_rows=True, by=column).segments.values()
+        counts = [item.fraud_row_count + item.legitimate_row_count for item in segments]
+        assert sorted(counts) == sorted(np.bincount(flags))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_rows_of_one_id_count_once_and_as_fraud(scored, seed):
+    model = replace(scored[0], feature_spec=replace(scored[0].feature_spec, id_column=ID_COLUMN))
+    generator = np.random.default_rng(seed)
+    repeated = set_column(BANK_TABLE, "label", np.zeros_like(LABELS))
+    repeated = repeated.take(generator.integers(len(TABLE), size=500))
+    table = pa.concat_tables([BANK_TABLE, repeated])
+    table = table.take(generator.permutation(len(table)))
+    options = {"by": "region", "weight_column": "value"}
+    actual, expected = (evaluate_model(model, item, **options) for item in (table, BANK_TABLE))
+    for results in (actual, expected), (actual.segments["07"], expected.segments["07"]):
+        assert len({(item.fraud_row_count, item.legitimate_row_count) for item in results}) == 1
+        assert results[0].auc.value == pytest.approx(results[1].auc.value)
+    assert actual.merged_row_count == 500
+    results = [compare_models(model, "column:own_score", item) for item in (table, BANK_TABLE)]
+    assert results[0].auc_difference.value == pytest.approx(results[1].auc_difference.value)
+
+
+@pytest.mark.parametrize("name", ["0.parquet", "1.parquet"], ids=["replaced", "added"])
+def test_both_models_are_scored_on_one_version_of_the_table(scored, tmp_path, monkeypatch, name):
+    write_table(tmp_path / "0.parquet", TABLE)
+    write_table(tmp_path / ".next", set_column(TABLE, "x0", TABLE["x1"]))
+    score_rows = evaluation_module._score_rows
+
+    def score_and_export(*arguments):
+        rows = score_rows(*arguments)
+        if (tmp_path / ".next").exists():
+            (tmp_path / ".next").replace(tmp_path / name)
+        return rows
+
+    monkeypatch.setattr(evaluation_module, "_score_rows", score_and_export)
+    if name == "0.parquet":
+        with pytest.raises(FedaucError, match=r"0\.parquet"):
+            compare_models(scored[0], scored[0], tmp_path)
+    else:
+        assert compare_models(scored[0], scored[0], tmp_path).auc_difference.value == 0
 
 
 def test_segment_of_one_class_has_no_auc(scored):

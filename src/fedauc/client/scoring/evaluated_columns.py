@@ -4,7 +4,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.data.batches.batch import Batch
+from fedauc.data.encoding.segments import SegmentKey, SegmentMatcher
 from fedauc.data.errors import DataError
+from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.splitting.row_hashes import Mask
 
 MAX_SEGMENT_COUNT = 1000
@@ -17,13 +19,16 @@ class EvaluatedColumns:
 
     def __init__(
         self,
+        spec: FeatureSpec,
         segment_column: str | None = None,
         weight_column: str | None = None,
         score_column: str | None = None,
     ) -> None:
         self.segment_column, self.weight_column = segment_column, weight_column
         self.score_column = score_column
-        self._segment_indexes: dict[str, int] = {}
+        self._matcher = SegmentMatcher(spec, segment_column or "")
+        self._segment_indexes: dict[SegmentKey, int] = {}
+        self._segment_names: dict[SegmentKey, str] = {}  # The first spelling of each.
         self._segments: list[NDArray[np.intp]] = [np.empty(0, np.intp)]
         self._weights: list[Numbers] = [np.empty(0)]
         self._scores: list[Numbers] = [np.empty(0)]
@@ -45,6 +50,14 @@ class EvaluatedColumns:
             _require_rows(batch, column, np.isfinite(scores), "every row needs a finite score")
             self._scores.append(scores)
 
+    def keep_rows(self, rows: NDArray[np.intp]) -> None:
+        if self.segment_column:
+            self._segments = [np.concatenate(self._segments)[rows]]
+        if self.weight_column:
+            self._weights = [np.concatenate(self._weights)[rows]]
+        if self.score_column:
+            self._scores = [np.concatenate(self._scores)[rows]]
+
     def get_weights(self) -> Numbers | None:
         """A legitimate row, and a row without a value, has the weight 0."""
         return np.concatenate(self._weights) if self.weight_column else None
@@ -60,13 +73,16 @@ class EvaluatedColumns:
         segments = np.concatenate(self._segments)[rows]
         ends = np.bincount(segments, minlength=len(self._segment_indexes)).cumsum()
         parts = np.split(rows[segments.argsort(kind="stable")], ends)
-        pairs = [pair for pair in zip(self._segment_indexes, parts, strict=False) if len(pair[1])]
+        names = self._segment_names.values()
+        pairs = [pair for pair in zip(names, parts, strict=False) if len(pair[1])]
         return dict(sorted(pairs, key=lambda pair: (-len(pair[1]), pair[0])))
 
     def _read_segments(self, batch: Batch, column: str) -> NDArray[np.intp]:
-        (texts, indexes), known = batch.read_categories(column), self._segment_indexes
+        (texts, keys, indexes), known = self._matcher.read_keys(batch), self._segment_indexes
         used, inverse = np.unique(indexes, return_inverse=True)
-        segments = [known.setdefault(texts[index], len(known)) for index in used]
+        segments = [known.setdefault(keys[index], len(known)) for index in used]
+        for index in used:
+            self._segment_names.setdefault(keys[index], texts[index])
         if len(known) > MAX_SEGMENT_COUNT:
             reason = f"--by needs a column of at most {MAX_SEGMENT_COUNT:,} values"
             raise DataError(reason, batch.path, column=column)

@@ -29,6 +29,7 @@ from fedauc.client.scoring.scorer import Scorer
 from fedauc.data.batches.batch import Batch
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.encoding.labels import LabelReader
+from fedauc.data.encoding.row_ids import MISSING_ID_HASH, hash_ids, select_distinct_rows
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import LabelValues, normalize_column_name
 from fedauc.data.features.split import UNUSED_ROW_HASH, SplitRule
@@ -38,8 +39,10 @@ from fedauc.data.splitting.row_hashes import (
     compute_group_ids,
     exclude_columns,
     hash_rows,
+    map_column_names,
 )
 from fedauc.data.splitting.trained_rows import RowIdentityError, get_stored_split, mark_trained_rows
+from fedauc.data.tables.reading import Dataset
 
 SCORE_COLUMN = re.compile("column:.+")
 UNCHANGED_VALUES_NOTE = "this assumes that no row's values have changed since the training"
@@ -70,6 +73,7 @@ class Evaluation(msgspec.Struct, frozen=True):
     note: str = ""  # What the selection of untrained rows assumes, or why there is none.
     all_rows: "Evaluation | None" = None
     segments: "dict[str, Evaluation]" = {}  # By the text of column `by`, from the largest.
+    merged_row_count: int = 0  # The table's rows that another row of the same ID has replaced.
 
 
 class Comparison(msgspec.Struct, frozen=True):
@@ -99,9 +103,10 @@ def evaluate_model(
     `by` adds a result for each value of that column, and `weight_column` a weighted recall.
     `Predictor` explains `may_fork`.
     """
-    label, columns = label or model.label, EvaluatedColumns(by, weight_column)
+    label, columns = label or model.label, EvaluatedColumns(model.feature_spec, by, weight_column)
     scorer = Scorer(model, allowed_modules, may_fork)
     rows = _score_rows(model, scorer, table, csv, label, model.feature_spec.labels, columns)
+    (rows,) = _merge_ids([rows], columns)
     is_untrained, note = (None, "") if all_rows else _select_untrained_rows([rows])
     complete = _evaluate_segments(rows, np.ones_like(rows.labels), columns)
     if is_untrained is None:
@@ -134,13 +139,18 @@ def compare_models(
             "select one with --label"
         )
     label = label or models[0].label
-    label_values = max(reversed(models), key=lambda model: model.version).feature_spec.labels
-    columns = EvaluatedColumns(score_column=names[0].partition(":")[2] if names else None)
+    newer_spec = max(reversed(models), key=lambda model: model.version).feature_spec
+    score_column = names[0].partition(":")[2] if names else None
+    columns = EvaluatedColumns(newer_spec, score_column=score_column)
     scorers = [Scorer(model, allowed_modules, may_fork) for model in models]
+    # A `Dataset` keeps its list of files, and raises an error if one of them changes.
+    features = exclude_columns((x for model in models for x in model.feature_spec.column_names), ())
+    source = table if isinstance(table, pa.Table) else Dataset(table, features, csv)
     results = [
-        _score_rows(model, scorer, table, csv, label, label_values, columns)
+        _score_rows(model, scorer, source, csv, label, newer_spec.labels, columns)
         for model, scorer in zip(models, scorers, strict=True)
     ]
+    results = _merge_ids(results, columns)
     first_rows, second_rows = (
         results[0]._replace(model=None, scores=columns.get_scores())
         if isinstance(item, str)
@@ -169,6 +179,8 @@ class _ScoredRows(NamedTuple):
     column_names: Sequence[str]
     hashes: dict[SplitRule, Hashes]
     weights: Numbers | None
+    id_hashes: Hashes | None  # None if the model or the table has no `id_column`.
+    merged_row_count: int = 0
 
     @property
     def group_ids(self) -> Hashes | None:
@@ -181,6 +193,8 @@ class _ScoredRows(NamedTuple):
             labels=self.labels[rows],
             hashes={rule: hashes[rows] for rule, hashes in self.hashes.items()},
             weights=None if self.weights is None else self.weights[rows],
+            id_hashes=None,
+            merged_row_count=0,
         )
 
     def select_scores(self, is_kept: Mask) -> ClassScores:
@@ -195,7 +209,7 @@ class _ScoredRows(NamedTuple):
 def _score_rows(
     model: TrainedModel,
     scorer: Scorer,
-    table: str | Path | pa.Table,
+    table: str | Path | pa.Table | Dataset,
     csv: CsvSettings,
     label: str,
     label_values: LabelValues,
@@ -204,6 +218,7 @@ def _score_rows(
     spec = model.feature_spec
     hashes = {rule: [np.empty(0, np.uint64)] for rule in (spec.split.rules if spec.split else ())}
     columns = [name for rule in hashes for name in rule.list_columns()]
+    columns += exclude_columns(filter(None, [spec.id_column]), columns)
     names = other_columns.list_names()
     optional_columns = exclude_columns(columns, names)
     source = PredictionInput(table, spec, [label], columns + names, optional_columns, csv)
@@ -219,13 +234,22 @@ def _score_rows(
     def process_batch(batch: Batch) -> tuple[NDArray[np.float32], list[Hashes]]:
         return scorer.score_batch(batch), [hash_batch(batch, rule) for rule in hashes]
 
-    label_reader = LabelReader(label, label_values)
+    def hash_batch_ids(batch: Batch, column: str) -> Hashes:
+        try:
+            return hash_ids(batch, map_column_names(batch)[normalize_column_name(column)])
+        except DataError:  # The type cannot hold an ID, so these rows count by themselves.
+            return np.full(len(batch), MISSING_ID_HASH, np.uint64)
+
+    has_ids = spec.id_column and not exclude_columns([spec.id_column], source.column_names)
+    label_reader, id_hashes = LabelReader(label, label_values), [np.empty(0, np.uint64)]
     scores, labels = [np.empty(0, np.float32)], [np.empty(0, np.bool_)]
     for batch, (batch_scores, batch_hashes) in scorer.map_batches(source, process_batch):
         labelled_batch, batch_labels = label_reader.select_rows(batch)
         scores.append(batch_scores[batch.row_numbers.searchsorted(labelled_batch.row_numbers)])
         labels.append(batch_labels)
         other_columns.add_batch(labelled_batch, batch_labels)
+        if spec.id_column and has_ids:
+            id_hashes.append(hash_batch_ids(labelled_batch, spec.id_column))
         if len(labelled_batch) < len(batch):  # A skipped row's invalid key must have no effect.
             batch_hashes = [hash_batch(labelled_batch, rule) for rule in hashes]
         for parts, part in zip(hashes.values(), batch_hashes, strict=True):
@@ -238,7 +262,19 @@ def _score_rows(
         source.column_names,
         {rule: np.concatenate(parts) for rule, parts in hashes.items()},
         other_columns.get_weights(),
+        np.concatenate(id_hashes) if has_ids else None,
     )
+
+
+def _merge_ids(results: list[_ScoredRows], columns: EvaluatedColumns) -> list[_ScoredRows]:
+    """Count the rows of one ID as a member does, under the newest model that has IDs."""
+    ordered = sorted(results, key=lambda rows: -rows.model.version if rows.model else 0)
+    id_hashes = next((rows.id_hashes for rows in ordered if rows.id_hashes is not None), None)
+    if id_hashes is None:
+        return results
+    columns.keep_rows(indexes := select_distinct_rows(id_hashes, results[0].labels))
+    count = len(id_hashes) - len(indexes)
+    return [rows.take_rows(indexes)._replace(merged_row_count=count) for rows in results]
 
 
 def _select_untrained_rows(results: list[_ScoredRows]) -> tuple[Mask | None, str]:
@@ -308,4 +344,5 @@ def _evaluate_rows(scored: _ScoredRows, is_kept: Mask, group_ids: Hashes | None)
         estimate_auc(*scores, cluster_ids) if has_both_classes else None,
         compute_metrics(*scores) if has_both_classes else None,
         int(np.count_nonzero(~is_kept)),
+        merged_row_count=scored.merged_row_count,
     )

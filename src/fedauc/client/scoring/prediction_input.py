@@ -29,7 +29,7 @@ class PredictionInput:
 
     def __init__(
         self,
-        table: str | Path | pa.Table,
+        table: str | Path | pa.Table | Dataset,
         spec: FeatureSpec,
         kept_columns: Sequence[str] = (),
         other_columns: Sequence[str] = (),
@@ -42,12 +42,14 @@ class PredictionInput:
             self.path, self._tables = "table", [MemoryTable(table)]
             names = table.column_names
         else:
-            dataset = Dataset(table, spec.column_names, csv)
+            dataset = (
+                table if isinstance(table, Dataset) else Dataset(table, spec.column_names, csv)
+            )
             self.path, self._tables = dataset.source, dataset.tables
             self._read_tables = dataset.read_tables
             names = dataset.list_columns()
             if dataset.skipped_paths:
-                logger.warning("%s: %s", table, describe_skipped_files(dataset.skipped_paths))
+                logger.warning("%s: %s", self.path, describe_skipped_files(dataset.skipped_paths))
         self._last_output_rows = {table.path: table.header_row for table in self._tables}
         keys = set(map(normalize_column_name, names))
         present = [name for name in other_columns if normalize_column_name(name) in keys]
