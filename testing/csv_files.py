@@ -57,7 +57,6 @@ def read_rows(
     directory: Path,
     content: str | bytes,
     columns: Sequence[str] = COLUMNS,
-    eager_column: str | None = None,
     **settings: Any,
 ) -> list[list[str]] | str:
     """Return the cells of a file with `content`, or the summary of its error."""
@@ -67,8 +66,8 @@ def read_rows(
         table = open_table(LocalFile.from_path(path), columns, CsvSettings(**settings))
         return [
             [cell or "" for cell in row.values()]
-            for batch in table.read_batches(Selection(columns, eager_column=eager_column))
-            for row in batch.complete_columns().cells.select(columns).to_pylist()
+            for batch in table.read_batches(Selection(columns))
+            for row in batch.cells.select(columns).to_pylist()
         ]
     except DataError as error:
         return error.summary

@@ -395,8 +395,10 @@ def test_second_member_on_a_directory_is_refused_until_the_first_has_stopped(tmp
         running_services.pop()
 
     monkeypatch.setattr(process, "run_service", start_second_member)
+    monkeypatch.setattr("os._exit", (exit_statuses := []).append)
     for _ in range(2):
         run_member(directory, data="rows.csv")
+    assert exit_statuses == [0, 0]
 
 
 # A member's record of a job omits a column that the member withheld.

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedauc.data.features.spec import FeatureSpec, NumericFeature
-from fedauc.data.partitions import samples as partitions
+from fedauc.data.partitions import sample_plan
 from fedauc.data.storage import base
 from fedauc.data.storage.local import LocalFile
 from fedauc.member import partition_cache
@@ -78,7 +78,7 @@ def test_job_gets_the_rows_and_findings_of_a_full_read(tmp_path, monkeypatch, se
         for _ in range(2):
             apply_random_event(bank, generator)
         with monkeypatch.context() as context:
-            context.setattr(partitions, "HEADROOM_FACTOR", 1e6)  # Samples hold whole files.
+            context.setattr(sample_plan, "HEADROOM_FACTOR", 1e6)  # Samples hold whole files.
             loader = DataLoader(bank.config, is_read_only=True)
             expected = loader.load_rows(99, "label", bank.spec, bank.row_limits, 0)
         bank.run_job()

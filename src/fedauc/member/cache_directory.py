@@ -6,6 +6,7 @@ be recomputed, so it is not synced, and a damaged file or one of another format 
 
 import logging
 import os
+from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -18,7 +19,9 @@ from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 
 from fedauc.data.batches.batch import Batch, DecimalMark
 from fedauc.data.encoding.distinct_ids import IdSketch
+from fedauc.data.features.column_statistics import FIELD_COUNT
 from fedauc.data.partitions.samples import ColumnRequest, Partition, RowCounts
+from fedauc.data.partitions.summary import Column, PartitionSummary
 from fedauc.data.storage.base import Revision
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import describe_error
@@ -41,12 +44,42 @@ class JobRequest(msgspec.Struct, frozen=True):
 
 
 class FileStamp(NamedTuple):
-    revision: Revision | None
+    revision: Revision
     is_settled: bool  # If False, only the checksum can show that the file is the same.
 
 
+class _StoredSummary(msgspec.Struct, array_like=True):
+    columns: list[Column]
+    row_counts: RowCounts
+    values: bytes
+    category_counts: list[tuple[dict[str, int], dict[str, int]] | None]
+    fraud_count: int
+    fraud_cells: bytes
+    has_signs: bytes
+
+    @classmethod
+    def from_summary(cls, summary: PartitionSummary) -> "_StoredSummary":
+        return cls(
+            *(summary.columns, summary.row_counts, summary.values.astype(np.float32).tobytes()),
+            [*summary.category_counts],
+            *(summary.fraud_cells.shape[1], summary.fraud_cells.tobytes()),
+            summary.has_signs.tobytes(),
+        )
+
+    def decode_summary(self) -> PartitionSummary:
+        count = len(self.columns)
+        return PartitionSummary(
+            self.columns,
+            self.row_counts,
+            np.frombuffer(self.values, np.float32).reshape(count, 2, FIELD_COUNT),
+            [pair and (Counter(pair[0]), Counter(pair[1])) for pair in self.category_counts],
+            np.frombuffer(self.fraud_cells, np.float32).reshape(count, self.fraud_count),
+            np.frombuffer(self.has_signs, np.bool_).reshape(count, 2),
+        )
+
+
 class _StoredPartition(msgspec.Struct):
-    revision: Revision | None = msgspec.field(name="fingerprint")
+    stamp: FileStamp
     checksum: str
     request: ColumnRequest
     column_keys: frozenset[str]
@@ -57,10 +90,11 @@ class _StoredPartition(msgspec.Struct):
     decimal_mark: DecimalMark | None
     untyped_columns: list[str]
     priorities: bytes
-    id_sketch: tuple[bytes, bytes, int, int] | None
-    has_reserved_rows: bool = False
-    is_settled: bool = True
-    format_version: Literal[3] = 3  # Also raised when the same file would give another sample.
+    id_sketch: tuple[bytes, bytes, int, int, float] | None
+    number_keys: frozenset[str]
+    has_reserved_rows: bool
+    summary: _StoredSummary
+    format_version: Literal[4] = 4  # Also raised when the same file would give another sample.
 
 
 _Stored = TypeVar("_Stored", JobRequest, _StoredPartition)
@@ -78,7 +112,7 @@ class CacheDirectory:
     def write_job(self, job: JobRequest) -> None:
         self._write_file(_JOB_FILE, job)
 
-    def read_partition(self, path: str) -> tuple[Partition, FileStamp] | None:
+    def read_partition(self, path: str) -> tuple[Partition, FileStamp, PartitionSummary] | None:
         if (stored := self._read_file(_get_file_name(path), _StoredPartition)) is None:
             return None
         cells = pa.ipc.open_stream(stored.cells).read_next_batch()
@@ -96,16 +130,19 @@ class CacheDirectory:
             Batch(path, cells, row_numbers, stored.decimal_mark, stored.untyped_columns),
             np.frombuffer(stored.priorities),
             sketch,
+            stored.number_keys,
             stored.has_reserved_rows,
         )
-        return partition, FileStamp(stored.revision, stored.is_settled)
+        return partition, stored.stamp, stored.summary.decode_summary()
 
-    def write_partition(self, partition: Partition, stamp: FileStamp) -> None:
+    def write_partition(
+        self, partition: Partition, stamp: FileStamp, summary: PartitionSummary
+    ) -> None:
         sample, ids, stream = partition.sample, partition.id_sketch, pa.BufferOutputStream()
         with pa.ipc.new_stream(stream, sample.cells.schema) as writer:
             writer.write_batch(sample.cells)
         stored = _StoredPartition(
-            stamp.revision,
+            stamp,
             partition.checksum,
             partition.request,
             partition.column_keys,
@@ -117,8 +154,9 @@ class CacheDirectory:
             list(sample.untyped_columns),
             partition.priorities.tobytes(),
             (ids[0].tobytes(), ids[1].tobytes(), *ids[2:]) if ids else None,
+            partition.number_keys,
             partition.has_reserved_rows,
-            stamp.is_settled,
+            _StoredSummary.from_summary(summary),
         )
         self._write_file(_get_file_name(partition.path), stored)
 

@@ -32,7 +32,7 @@ from fedauc.data.features.spec import (
 )
 from fedauc.data.fitting.profiling import MIN_TAIL_DISTINCT_COUNT, measure_unknown_shares
 from fedauc.data.partitions.samples import Partition, RowCounts, sum_row_counts
-from fedauc.data.partitions.summary import SUMMARY_ROW_COUNT, PartitionSummary, summarize_partitions
+from fedauc.data.partitions.summary import PartitionSummary, summarize_partitions
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_finding import PartitionFinding
 from fedauc.protocol.data_report import DataFinding
@@ -79,25 +79,17 @@ def check_columns(
             yield _summarize_results(column, faults or results, bool(faults), partitions)
 
 
-def check_flags(partitions: Sequence[Partition], spec: FeatureSpec) -> Iterator[PartitionFinding]:
+def check_flags(entries: Sequence[CacheEntry], spec: FeatureSpec) -> Iterator[PartitionFinding]:
     """-1 trains as 0. That is a fault where it has replaced 1, and else may mean unknown."""
-    if not (spec.statistics and (columns := list_flag_columns(spec))):
+    if not spec.statistics:
         return
-    samples = {
-        item: replace(item.sample, cells=item.sample.cells.select(columns)).take_rows(
-            np.r_[
-                item.get_class_rows(0, SUMMARY_ROW_COUNT), item.get_class_rows(1, SUMMARY_ROW_COUNT)
-            ]
-        )
-        for item in partitions
-    }
-    for column in columns:
-        shares = spec.statistics.columns[key := normalize_column_name(column)].shares
-        affected, faulty, one_share = [], [], 1 - sum(shares.values())
-        for partition, sample in samples.items():
-            if -1 in (numbers := sample.read_numbers(column)):
+    for key in map(normalize_column_name, list_flag_columns(spec)):
+        affected, faulty, one_share = [], [], 1 - sum(spec.statistics.columns[key].shares.values())
+        for partition, summary in ((entry.partition, entry.summary) for entry in entries):
+            has_minus_one, has_one = summary.has_signs[summary.columns.index((key, True))]
+            if has_minus_one:
                 affected.append(partition)
-                if 1 not in numbers and one_share * len(numbers) >= MIN_EXPECTED_ONE_COUNT:
+                if not has_one and one_share * sum(summary.row_counts) >= MIN_EXPECTED_ONE_COUNT:
                     faulty.append(partition)
         if affected:
             text = f"column {key!r:.200} has -1: {AMBIGUOUS_FLAG_REASON}"

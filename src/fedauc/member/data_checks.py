@@ -61,7 +61,7 @@ def check_partitions(
     findings = [
         *check_labels(partitions, spec, row_ceilings),
         *check_columns(filled, spec, row_limits),
-        *check_flags(partitions, spec),
+        *check_flags(filled, spec),
         *map(_create_consent_finding, consent.list_refused_columns(spec.optional_columns)),
     ]
     faulty = {

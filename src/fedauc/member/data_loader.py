@@ -17,6 +17,7 @@ from xxhash import xxh3_128_hexdigest
 from fedauc.data.encoding.rows import MemberRows, remove_copies
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import FeatureSpec, normalize_column_name
+from fedauc.data.partitions.sample_plan import SamplePlan
 from fedauc.data.partitions.samples import (
     ColumnRequest,
     RowCounts,
@@ -197,7 +198,7 @@ class DataLoader:
             errors = files.errors + [
                 self._cache.errors[name] for name in sorted(self._cache.errors)
             ]
-        if not (files.files or errors):
+        if files.is_absent:
             raise create_empty_source_error(self.source)
         if errors and not result.job.row_count:
             raise errors[0]
@@ -283,16 +284,20 @@ class DataLoader:
         for name, entry in cache.entries.items():
             if any(entry.partition.row_counts) and not required_keys <= entry.partition.column_keys:
                 cache.errors[name] = _create_column_error(entry, required_columns)
+        extension_count = 0
         while True:
             names = [file.name for file in files.files if file.name not in cache.errors]
             try:
                 result = check_entries([cache.entries[name] for name in names])
                 sample = select_sample(result.partitions, row_limits)
-                cache.extend_samples(sample, row_limits)
-                if not sample.short_partitions:
+                if not (short_files := cache.remove_short_entries(sample)):
                     # NumPy cannot reuse the pages that Arrow keeps after reading the files.
                     pa.default_memory_pool().release_unused()
                     return encode_sample(sample, spec, seed), sample.row_counts, result
+                plan = SamplePlan(row_limits, sample.row_counts, extension_count=extension_count)
+                del result, sample  # They hold the short samples.
+                cache.extend_samples(short_files, plan)
+                extension_count += 1
             except DataError as error:
                 if error.path is None or error.path not in names:
                     raise

@@ -9,17 +9,18 @@
 import os
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from xxhash import xxh3_64_intdigest
 
 from fedauc.data.errors import DataError
+from fedauc.data.features.column_statistics import MIN_ROW_COUNT
+from fedauc.data.partitions.sample_plan import MAX_CLASS_BYTES, SamplePlan
 from fedauc.data.partitions.samples import (
     ColumnRequest,
     JobSample,
     Partition,
     RowCounts,
-    SamplePlan,
     add_counts,
     count_distinct_rows,
     read_partition,
@@ -28,6 +29,7 @@ from fedauc.data.partitions.summary import (
     MAX_HASHED_ROW_COUNT,
     SUMMARY_ROW_COUNT,
     PartitionSummary,
+    can_summarize,
     summarize_partitions,
 )
 from fedauc.data.storage.base import Revision, SourceFile, StorageError, download_files
@@ -69,30 +71,39 @@ class PartitionCache:
         self.request = request
         changed_files = [file for file in files if not self._reuse_entry(file, request)]
         self._directory.delete_others(name for name, e in self.entries.items() if e.is_stored)
-        totals = self._count_used_rows()
-        downloads = download_files(changed_files)
+        totals, id_count = self._count_used_rows(), self._count_sketched_ids()
+        file_sizes = {name: revision[1] for name, revision in read_revisions(changed_files).items()}
+        byte_count, downloads = max(sum(file_sizes.values()), 1), download_files(changed_files)
         for file in changed_files:
             if is_cancelled():
                 return
             # A file with IDs may only repeat rows that are already counted.
-            is_counted = bool(request.id_column)
-            plan = SamplePlan(row_limits, totals, MIN_SAMPLE_SIZES, is_counted)
-            totals = add_counts(totals, self._read_entry(file, next(downloads), request, plan))
-        plan = SamplePlan(row_limits, self._count_used_rows(), MIN_SAMPLE_SIZES)
+            is_counted, byte_share = (
+                bool(request.id_column),
+                file_sizes.get(file.name, 0) / byte_count,
+            )
+            plan = SamplePlan(row_limits, totals, MIN_SAMPLE_SIZES, is_counted, byte_share)
+            if entry := self._read_entry(file, next(downloads), request, plan):
+                totals = add_counts(totals, entry.partition.row_counts)
+                id_count += entry.partition.row_counts[1]
+                _shrink_entry(entry, plan, id_count, len(files))
+        totals, id_count = self._count_used_rows(), self._count_sketched_ids()
         for name, entry in self.entries.items():
-            counts, is_counted = entry.partition.row_counts, name not in self._unused_paths
-            sizes = plan._replace(is_counted=is_counted).compute_sizes(counts)
-            if sum(entry.partition.sample_sizes) > 2 * sum(map(min, sizes, counts)):
-                entry.partition = entry.partition.shrink_sample(sizes)
+            plan = SamplePlan(row_limits, totals, is_counted=name not in self._unused_paths)
+            _shrink_entry(entry, plan, id_count, len(files))
 
-    def extend_samples(self, sample: JobSample, row_limits: RowCounts) -> None:
-        """Read the short partitions of a job's `sample` again."""
+    def remove_short_entries(self, sample: JobSample) -> list[SourceFile]:
+        """Return their files. The caller releases `sample`, and then calls `extend_samples`."""
         self._unused_paths = self.entries.keys() - {item.path for item in sample.partitions}
-        plan = SamplePlan(row_limits, sample.row_counts, MIN_SAMPLE_SIZES)
-        items = sample.short_partitions
-        files = [self.entries[item.path].file for item in items]
-        for item, file, download in zip(items, files, download_files(files), strict=True):
-            self._read_entry(file, download, item.request, plan.extend_sizes(item))
+        return [self.entries.pop(item.path).file for item in sample.short_partitions]
+
+    def extend_samples(self, files: Sequence[SourceFile], plan: SamplePlan) -> None:
+        assert self.request
+        plan, id_count = plan._replace(min_sizes=MIN_SAMPLE_SIZES), self._count_sketched_ids()
+        for file, download in zip(files, download_files(files), strict=True):
+            if entry := self._read_entry(file, download, self.request, plan):
+                id_count += entry.partition.row_counts[1]
+                _shrink_entry(entry, plan, id_count, len(files))
 
     def clear_errors(self) -> None:
         """Without this, `update_entries` does not try an unchanged file again."""
@@ -105,15 +116,22 @@ class PartitionCache:
     def store_entries(self, is_cancelled: Callable[[], bool]) -> None:
         for entry in self.entries.values():
             if not (entry.is_stored or is_cancelled()):
-                self._directory.write_partition(entry.partition, entry.stamp)
+                self._directory.write_partition(entry.partition, entry.stamp, entry.summary)
                 entry.is_stored = True
 
     def _remove_entry(self, name: str) -> None:
         for mapping in self.entries, self.errors, self._failed_reads:
             mapping.pop(name, None)
 
+    def _list_used_partitions(self) -> list[Partition]:
+        return [e.partition for name, e in self.entries.items() if name not in self._unused_paths]
+
+    def _count_sketched_ids(self) -> int:
+        """An ID counts once for each file that has it."""
+        return sum(partition.row_counts[1] for partition in self._list_used_partitions())
+
     def _count_used_rows(self) -> RowCounts:
-        used = [e.partition for name, e in self.entries.items() if name not in self._unused_paths]
+        used = self._list_used_partitions()
         key: list[object] = [(partition.checksum, partition.request) for partition in used]
         if key != self._totals[0]:
             self._totals = key, count_distinct_rows(used)
@@ -128,11 +146,13 @@ class PartitionCache:
             if stamp.is_settled and self._failed_reads.get(name) == (stamp, request):
                 return True
             found = (
-                (entry.partition, entry.stamp) if entry else self._directory.read_partition(name)
+                (entry.partition, entry.stamp, entry.summary)
+                if entry
+                else self._directory.read_partition(name)
             )
             if found is None:
                 return False
-            old, old_stamp = found
+            old, old_stamp, summary = found
             has_same_revision = stamp.revision == old_stamp.revision
             if not (has_same_revision or file.has_computed_checksum):
                 return False
@@ -141,20 +161,22 @@ class PartitionCache:
                 return False
             if (partition := old.convert_sample(file, request)) is None:
                 return False
-            has_same_cells = old.request.withheld_columns == request.withheld_columns
-            summary = entry.summary if entry and has_same_cells else None
-            if summary is None or partition is not old:
-                summary = summarize_partitions([partition], summary)
+            if partition is not old:
+                has_same_cells = old.request.withheld_columns == request.withheld_columns
+                previous = summary if has_same_cells else None
+                if not can_summarize(partition, previous):
+                    return False
+                summary = summarize_partitions([partition], previous)
         except (DataError, OSError):
             return False  # Reading the file reports the error.
-        is_stored = (not entry or entry.is_stored) and (partition, stamp) == found
+        is_stored = (not entry or entry.is_stored) and (partition, stamp) == found[:2]
         self.entries[name] = CacheEntry(file, stamp, partition, summary, is_stored)
         return True
 
     def _read_entry(
         self, file: SourceFile, download: SourceFile, request: ColumnRequest, plan: SamplePlan
-    ) -> RowCounts:
-        """Return the file's row counts, which are 0 after an error. `download` is not kept."""
+    ) -> CacheEntry | None:
+        """Return None after an error. `download` is not kept."""
         name, stamp = file.name, None
         self._remove_entry(name)
         try:
@@ -172,9 +194,9 @@ class PartitionCache:
             error.__cause__ = error.__context__ = None
             self.errors[name] = error.with_traceback(None)
             self._failed_reads[name] = stamp, request
-            return 0, 0
+            return None
         self.entries[name] = CacheEntry(file, stamp, partition, summary)
-        return partition.row_counts
+        return self.entries[name]
 
 
 def read_revisions(files: Iterable[SourceFile]) -> dict[str, Revision]:
@@ -184,6 +206,20 @@ def read_revisions(files: Iterable[SourceFile]) -> dict[str, Revision]:
         with suppress(OSError):
             revisions[file.name] = file.read_revision()
     return revisions
+
+
+def _shrink_entry(entry: CacheEntry, plan: SamplePlan, id_count: int, file_count: int) -> None:
+    """The data checks need the summary, and the rows only of a file below `MIN_ROW_COUNT`."""
+    partition, min_sizes = entry.partition, (MIN_ROW_COUNT, MIN_ROW_COUNT)
+    # A first job may give a column another type than the guess, and then needs a new summary.
+    summary_bytes = file_count * SUMMARY_ROW_COUNT * partition.row_bytes
+    if plan.row_limits is None and summary_bytes <= 2 * MAX_CLASS_BYTES:
+        min_sizes = MIN_SAMPLE_SIZES
+    partition = partition.shrink_sample(plan._replace(min_sizes=min_sizes))
+    if (sketch := partition.id_sketch) and (trimmed := sketch.trim_keys(id_count)) is not sketch:
+        partition = replace(partition, id_sketch=trimmed)
+    if partition is not entry.partition:
+        entry.partition, entry.is_stored = partition, False
 
 
 def _read_stamp(file: SourceFile) -> FileStamp:

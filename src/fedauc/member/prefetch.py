@@ -60,7 +60,9 @@ class RowPrefetch:
         if not (future and announced and replace(announced, job_id=job_id) == assignment):
             return None
         loaded = await future
-        if loaded is None or job_id == announced.job_id:
+        if loaded is None or any(fault.kind == "unreadable" for fault in loaded[0].faults):
+            return None  # A read error may have passed, although the file's revision is the same.
+        if job_id == announced.job_id:
             return loaded
         checked, trainer = loaded
         job = replace(checked.job, job_id=job_id)

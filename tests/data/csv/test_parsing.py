@@ -7,7 +7,6 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.data.batches.batch import Batch
 from fedauc.data.batches.selection import Selection
 from fedauc.data.csv import parsing as csv_parsing
 from fedauc.data.csv.settings import CsvSettings
@@ -17,12 +16,12 @@ from fedauc.data.tables.reading import Dataset
 CELLS = st.text('x,"\n\ré', max_size=6)
 
 
-def read_rows(path, eager_column="b"):
-    selection = Selection(["a", "b"], eager_column=eager_column)
+def read_rows(path):
+    selection = Selection(["a", "b"])
     dataset = Dataset(path, ["a", "b"], CsvSettings(quoting=True))
     return [
         (row_number, list(row.values()))
-        for batch in map(Batch.complete_columns, dataset.read_batches(selection))
+        for batch in dataset.read_batches(selection)
         for row_number, row in zip(batch.row_numbers, batch.cells.to_pylist(), strict=True)
     ]
 
@@ -47,7 +46,6 @@ def test_rows_do_not_depend_on_chunk_size(
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setattr(csv_parsing, "CHUNK_BYTES", chunk_bytes)
         actual = read_rows(path)
-        assert read_rows(path, eager_column=None) == actual
     expected = [
         (row_number, [cell or None for cell in row])
         for row_number, row in enumerate(rows, start=2)

@@ -44,7 +44,7 @@ def test_generated_file_is_read_exactly_or_refused(tmp_path, monkeypatch, writer
         assert actual == expected or "set csv.escape" in actual or "set csv.quoting" in actual, seed
         assert actual == expected or count_readings(tmp_path, data) > 1, seed
         monkeypatch.setattr(parsing, "CHUNK_BYTES", generator.randrange(1, 100))
-        assert read_rows(tmp_path, data, eager_column="id") == actual, seed
+        assert read_rows(tmp_path, data) == actual, seed
         if actual != expected or seed % 4 == 0:
             actual = read_rows(tmp_path, data, escape=WRITER_ESCAPES[writer], quoting=True)
             assert actual == expected, seed

@@ -23,10 +23,8 @@ from fedauc.data.features.spellings import (
 )
 
 DecimalMark = Literal[".", ","]
-LineParser = Callable[[pa.Array], pa.RecordBatch]
 ParsedNumbers = tuple[NDArray[np.floating], NDArray[np.bool_] | None]
 
-UNPARSED_COLUMN = "\0line"
 AMBIGUOUS_NUMBER = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
 _PLAIN_NUMBER = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
 POINT_GROUPED_CODE = r"^-?[1-9]\d{0,2}(\.\d{3}){1,2}$"  # An IPv4 address has three points.
@@ -48,8 +46,6 @@ class Batch:
     # CSV and partition columns: their text declares no type, and spaces around it are layout.
     untyped_columns: Collection[str] = ()
     row_paths: NDArray[np.object_] | None = None  # Set if the rows come from several files.
-    # Set if `cells` has UNPARSED_COLUMN, from which this function computes all columns.
-    parse_lines: LineParser | None = None
     _parsed_numbers: dict[str, ParsedNumbers] = field(default_factory=dict, init=False)
 
     def __len__(self) -> int:
@@ -63,11 +59,14 @@ class Batch:
             row_paths=None if self.row_paths is None else self.row_paths[rows],
         )
 
-    def complete_columns(self) -> Self:
-        if self.parse_lines is None:
-            return self
-        cells = self.parse_lines(self.get_column(UNPARSED_COLUMN))
-        return replace(self, cells=cells, parse_lines=None)
+    def decode_dictionaries(self) -> Self:
+        """A dictionary would keep the values of rows that `take_rows` has left out."""
+        cells = self.cells
+        for index, data_type in enumerate(cells.schema.types):
+            if isinstance(data_type, pa.DictionaryType):
+                values = cells.column(index).cast(data_type.value_type)
+                cells = cells.set_column(index, cells.field(index).with_type(values.type), values)
+        return replace(self, cells=cells)
 
     def validate_text(self) -> Self:
         """Raise for a string that is not UTF-8, which Arrow's Parquet reader does not check."""

@@ -6,6 +6,7 @@ from itertools import groupby
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from fedauc.data.batches.batch import Batch
 
@@ -15,13 +16,7 @@ MIN_ROW_COUNT = 8192
 def merge_small_batches(batches: Iterable[Batch]) -> Iterator[Batch]:
     """Keep the order of the rows."""
     for _, similar_batches in groupby(
-        batches,
-        lambda batch: (
-            batch.cells.schema,
-            batch.decimal_mark,
-            batch.untyped_columns,
-            batch.parse_lines,
-        ),
+        batches, lambda batch: (batch.cells.schema, batch.decimal_mark, batch.untyped_columns)
     ):
         pending, row_count = [], 0
         for batch in similar_batches:
@@ -44,15 +39,18 @@ def concatenate_batches(batches: list[Batch]) -> Batch:
             if isinstance(field.type, pa.DictionaryType):
                 schema = schema.set(index, field.with_type(field.type.value_type))
         parts = pa.Table.from_batches(parts).cast(schema).to_batches()
-    paths = [
-        np.array([batch.path], object).repeat(len(batch))
-        if batch.row_paths is None
-        else batch.row_paths
-        for batch in batches
-    ]
+    row_paths = None
+    if any(batch.row_paths is not None or batch.path != batches[0].path for batch in batches):
+        row_paths = np.concatenate(list(map(_list_row_paths, batches)))
     return replace(
         batches[0],
         cells=pa.concat_batches(parts),
         row_numbers=np.concatenate([batch.row_numbers for batch in batches]),
-        row_paths=np.concatenate(paths),
+        row_paths=row_paths,
     )
+
+
+def _list_row_paths(batch: Batch) -> NDArray[np.object_]:
+    if batch.row_paths is None:
+        return np.array([batch.path], object).repeat(len(batch))
+    return batch.row_paths

@@ -17,8 +17,6 @@ class Selection:
     # Set if every row's `number_columns` will be converted: the CSV parser then does it, faster.
     converts_all_rows: bool = False
     withheld_columns: Collection[str] = ()  # Null, even in a file that has them.
-    # If set, the other columns may be absent until `Batch.complete_columns` is called.
-    eager_column: str | None = None
 
 
 def select_features(

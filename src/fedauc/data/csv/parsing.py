@@ -13,7 +13,6 @@ import pyarrow as pa
 import pyarrow.csv
 from numpy.typing import NDArray
 
-from fedauc.data.batches.batch import UNPARSED_COLUMN
 from fedauc.data.csv.chunks import Chunk, list_blank_bytes, read_chunks
 from fedauc.data.csv.layout import CsvLayout
 from fedauc.data.csv.quoting import Rows
@@ -46,9 +45,6 @@ class CsvParser:
     # These columns are float64 in each chunk where they all hold plain numbers, which saves
     # building their text. Every other column is text.
     number_indexes: Collection[int] = ()
-    # If set, a chunk may have only this column and UNPARSED_COLUMN, which holds each row's text.
-    # That takes half the time, and still checks the length of every row.
-    eager_index: int | None = None
 
     def parse_rows(
         self, thread_count: int = 1, max_chunk_bytes: int = CHUNK_BYTES
@@ -58,10 +54,6 @@ class CsvParser:
         with ThreadPoolExecutor(thread_count) as executor:
             for _, future in submit_ahead(executor, self._parse_chunk, chunks, thread_count):
                 yield future.result()
-
-    def parse_lines(self, lines: pa.Array) -> pa.RecordBatch:
-        """Return the columns of the rows whose cells of UNPARSED_COLUMN are `lines`."""
-        return self._parse_cells(b"".join(lines.to_pylist()), self.indexes, True)[0]
 
     def _parse_chunk(self, chunk: Chunk) -> NumberedCells:
         rows, first_row, layout = chunk.readings[0], chunk.first_row, self.layout
@@ -73,15 +65,6 @@ class CsvParser:
                 raise DataError(_ESCAPE_REASON, self.path, row=row)
         if layout.settings.quoting is None:
             self._refuse_joined_rows(rows, first_row)
-        # Most rows of a small file are sampled, and would be parsed twice.
-        if self.eager_index is not None and 4 * len(rows.data) > CHUNK_BYTES:
-            is_multiline = len(rows.multiline_indexes) > 0
-            (column,) = self._parse_cells(rows.data, [self.eager_index], is_multiline)[0].columns
-            if len(column) - column.null_count == rows.row_count:  # No row is empty or invalid.
-                buffers = [None, pa.py_buffer(rows.offsets), pa.py_buffer(rows.data)]
-                lines = pa.Array.from_buffers(pa.large_binary(), rows.row_count, buffers)
-                cells = pa.record_batch([column, lines], ["", UNPARSED_COLUMN])
-                return cells, first_row + np.arange(rows.row_count)
         return self._parse_filled_rows(rows, first_row)
 
     def _find_differing_row(self, first: Rows, second: Rows, first_row: int) -> int | None:

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fedauc.data.batches.batch import AMBIGUOUS_NUMBER, UNPARSED_COLUMN, Batch, DecimalMark
+from fedauc.data.batches.batch import AMBIGUOUS_NUMBER, Batch, DecimalMark
 from fedauc.data.batches.selection import Selection
 from fedauc.data.csv.layout import CsvLayout
 from fedauc.data.csv.parsing import CsvParser
@@ -25,19 +25,10 @@ def read_csv_batches(path: str, layout: CsvLayout, selection: Selection) -> Iter
     mark, plain_indexes = sample_numbers(path, layout, number_indexes)
     plain_indexes -= set(map(layout.column_names.index, selection.copied_columns))
     typed_indexes = plain_indexes if mark and selection.converts_all_rows else ()
-    columns, eager_column = list(selection.columns), selection.eager_column
-    eager_index = layout.column_names.index(eager_column) if eager_column else None
-    parser = CsvParser(path, layout, indexes, mark or ".", typed_indexes, eager_index)
-
-    def parse_lines(lines: pa.Array) -> pa.RecordBatch:
-        return parser.parse_lines(lines).rename_columns(columns)
-
+    columns = list(selection.columns)
+    parser = CsvParser(path, layout, indexes, mark or ".", typed_indexes)
     for cells, row_numbers in parser.parse_rows(min(pa.cpu_count(), MAX_THREAD_COUNT)):
-        if UNPARSED_COLUMN in cells.column_names:
-            cells = cells.rename_columns([eager_column, UNPARSED_COLUMN])
-            yield Batch(path, cells, row_numbers, mark, columns, parse_lines=parse_lines)
-        else:
-            yield Batch(path, cells.rename_columns(columns), row_numbers, mark, columns)
+        yield Batch(path, cells.rename_columns(columns), row_numbers, mark, columns)
 
 
 def sample_numbers(

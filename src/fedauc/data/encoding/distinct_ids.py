@@ -27,6 +27,15 @@ class IdSketch(NamedTuple):
     legitimate_keys: Keys
     legitimate_count: int  # Of the file's distinct IDs.
     row_count: int  # With every copy.
+    max_key: float = math.inf  # `trim_keys` has removed the legitimate keys above it.
+
+    def trim_keys(self, total: int) -> "IdSketch":
+        """Keep what a count needs while all files' `legitimate_count` sum to half of `total`."""
+        max_key = 2 * MAX_MERGED_SIZE / max(total, 1)
+        size = self.legitimate_keys.searchsorted(max_key, "right")
+        if 3 * size >= 2 * len(self.legitimate_keys):  # A small gain is not worth storing again.
+            return self
+        return self._replace(legitimate_keys=self.legitimate_keys[:size].copy(), max_key=max_key)
 
 
 def convert_to_keys(hashes: NDArray[np.uint64]) -> Keys:
@@ -79,18 +88,24 @@ def merge_fraud_keys(sketches: Sequence[IdSketch]) -> Keys:
     return np.unique(np.concatenate([sketch.fraud_keys for sketch in sketches]))
 
 
+def compute_max_key(sketches: Sequence[IdSketch]) -> float:
+    """Return the highest key that a count uses, unless a sketch is trimmed below it."""
+    max_keys = [
+        sketch.legitimate_keys[-1]
+        for sketch in sketches
+        if len(sketch.legitimate_keys) == MAX_SKETCH_SIZE
+    ]
+    total = sum(sketch.legitimate_count for sketch in sketches)
+    return float(min([MAX_MERGED_SIZE / max(total, 1), *max_keys]))
+
+
 def count_distinct_ids(sketches: Sequence[IdSketch]) -> tuple[int, int]:
     """Return the counts of fraud and legitimate IDs.
 
     Both are exact if no ID repeats, or if the files are within the two size limits.
     """
     total = sum(sketch.legitimate_count for sketch in sketches)
-    max_keys = [
-        sketch.legitimate_keys[-1]
-        for sketch in sketches
-        if len(sketch.legitimate_keys) == MAX_SKETCH_SIZE
-    ]
-    max_key = min([MAX_MERGED_SIZE / max(total, 1), *max_keys])
+    max_key = min(compute_max_key(sketches), *(sketch.max_key for sketch in sketches))
     parts = (sketch.legitimate_keys for sketch in sketches)
     keys = np.concatenate([part[: part.searchsorted(max_key, "right")] for part in parts])
     fraud_keys = merge_fraud_keys(sketches)

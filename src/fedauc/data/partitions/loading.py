@@ -21,12 +21,12 @@ from fedauc.data.encoding.rows import Holdout, MemberRows
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import FeatureSpec, LabelValues
 from fedauc.data.holdout.reading import open_holdout, read_holdout
+from fedauc.data.partitions.sample_plan import SamplePlan
 from fedauc.data.partitions.samples import (
     ColumnRequest,
     JobSample,
     Partition,
     RowCounts,
-    SamplePlan,
     add_counts,
     create_request,
     encode_sample,
@@ -118,10 +118,12 @@ def _sample_files(
     for index in range(len(files)):
         partitions.append(read_file(index, plan))
         plan = plan._replace(totals=add_counts(plan.totals, partitions[-1].row_counts))
+    extension_count = 0
     while (sample := select_sample(partitions, row_limits)).short_partitions:
-        plan = SamplePlan(row_limits, sample.row_counts)
+        plan = SamplePlan(row_limits, sample.row_counts, extension_count=extension_count)
         for index in map(partitions.index, sample.short_partitions):
-            partitions[index] = read_file(index, plan.extend_sizes(partitions[index]))
+            partitions[index] = read_file(index, plan)
+        extension_count += 1
     return sample
 
 

@@ -9,6 +9,7 @@ sample is short (`select_sample`), the job takes exactly the rows that it would 
 import math
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import NamedTuple
 
 import msgspec
@@ -22,6 +23,7 @@ from fedauc.data.batches.selection import Selection
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.encoding.distinct_ids import (
     IdSketch,
+    compute_max_key,
     convert_to_hashes,
     count_distinct_ids,
     merge_fraud_keys,
@@ -39,20 +41,20 @@ from fedauc.data.features.spec import (
     normalize_column_name,
 )
 from fedauc.data.features.split import SplitRule
+from fedauc.data.partitions.late_columns import add_late_columns, has_late_columns
+from fedauc.data.partitions.number_check import NumberCheck
+from fedauc.data.partitions.sample_plan import RowCounts as RowCounts
+from fedauc.data.partitions.sample_plan import SamplePlan
+from fedauc.data.partitions.sample_plan import add_counts as add_counts
 from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.splitting.member_rule import ReservedRowFilter
 from fedauc.data.splitting.report_filter import remove_report_rows
 from fedauc.data.splitting.row_hashes import exclude_columns
 from fedauc.data.storage.base import SourceFile
-from fedauc.data.tables.reading import CsvTable, open_table
+from fedauc.data.tables.reading import CsvTable, Table, open_table
 from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
 
-RowCounts = tuple[int, int]  # Positive, negative.
-MIN_SAMPLE_SIZE = 256  # Per class, unless the partition has fewer rows.
-# With at least MIN_SAMPLE_SIZE rows, this is six standard deviations above what a job takes.
-HEADROOM_FACTOR = 1.5
-# Until a job has stated its row limits, they are taken to be this share of the rows, within bounds.
-DEFAULT_ROW_SHARE, DEFAULT_ROW_LIMIT_RANGE = 1 / 6, (1 << 10, 1 << 18)
+_SLACK_FACTOR = 2  # A sample may be this much larger than its plan.
 _ENCODED_ROW_COUNT = 1 << 13  # Per call. Bounds the encoder's temporary arrays.
 
 
@@ -86,6 +88,7 @@ class Partition:
     sample: Batch  # Sorted by priority. A requested column that the file lacks is null.
     priorities: NDArray[np.float64]  # In [0, 1) for positive rows, and in [1, 2) for negative ones.
     id_sketch: IdSketch | None  # None if the request has no `id_column`.
+    number_keys: frozenset[str]  # Columns that are known to have no invalid number in any row.
     has_reserved_rows: bool = False  # The other fields omit them: see `member_rule.py`.
 
     @property
@@ -98,8 +101,27 @@ class Partition:
         start = class_index * sizes[0]
         return slice(start, start + min(sizes[class_index], max_count))
 
-    def shrink_sample(self, sizes: RowCounts) -> "Partition":
-        rows = np.r_[self.get_class_rows(0, sizes[0]), self.get_class_rows(1, sizes[1])]
+    @cached_property
+    def row_bytes(self) -> float:
+        return float(max(self.sample.cells.get_total_buffer_size() / max(len(self.sample), 1), 1))
+
+    def shrink_sample(self, plan: SamplePlan) -> "Partition":
+        """Return `self` unless the sample far exceeds `plan`.
+
+        All partitions keep their rows below one priority, so they need no margin of their own. One
+        more row shows that the sample is complete up to that priority.
+        """
+        counts, old_sizes = self.row_counts, self.sample_sizes
+        allowed_sizes = plan.compute_sizes(counts, self.row_bytes, _SLACK_FACTOR)
+        if sum(old_sizes) <= sum(map(min, allowed_sizes, counts)):
+            return self
+        slices = []
+        for index, size in enumerate(plan.compute_expected_sizes(counts, self.row_bytes)):
+            priorities = self.priorities[self.get_class_rows(index, old_sizes[index])]
+            count = int(priorities.searchsorted(index + size / max(counts[index], 1))) + 1
+            slices.append(self.get_class_rows(index, max(count, plan.min_sizes[index])))
+        if len(rows := np.r_[*slices]) == len(self.sample):
+            return self
         return replace(self, sample=self.sample.take_rows(rows), priorities=self.priorities[rows])
 
     def convert_sample(self, file: SourceFile, request: ColumnRequest) -> "Partition | None":
@@ -129,6 +151,10 @@ class Partition:
         required_keys = set(map(normalize_column_name, absent.difference(request.withheld_columns)))
         if len(cells) and not self.column_keys.isdisjoint(required_keys):
             return None
+        numbers = set(request.number_columns or ()).difference(request.withheld_columns)
+        number_keys = self.column_keys.intersection(map(normalize_column_name, numbers))
+        if len(cells) and not number_keys <= self.number_keys:
+            return None
         may_differ = required_keys or request.number_columns != old.number_columns
         if may_differ and not self._has_same_layout(file, request):
             return None
@@ -155,40 +181,13 @@ class Partition:
         )
 
 
-class SamplePlan(NamedTuple):
-    """Determines the sizes of a partition's sample: its share of a job's rows, with headroom."""
-
-    row_limits: RowCounts | None
-    totals: RowCounts  # The distinct rows of the source, as far as they are known.
-    min_sizes: RowCounts = (MIN_SAMPLE_SIZE, MIN_SAMPLE_SIZE)
-    is_counted: bool = True  # Whether `totals` includes the partition.
-
-    def compute_sizes(self, row_counts: RowCounts) -> RowCounts:
-        totals = self.totals if self.is_counted else add_counts(self.totals, row_counts)
-        default_limit = np.clip(DEFAULT_ROW_SHARE * sum(totals), *DEFAULT_ROW_LIMIT_RANGE)
-
-        def compute_size(index: int) -> int:
-            limit = self.row_limits[index] if self.row_limits else default_limit
-            size: int = math.ceil(
-                HEADROOM_FACTOR * limit * (row_counts[index] / max(totals[index], 1))
-            )
-            return max(size, self.min_sizes[index])
-
-        return compute_size(0), compute_size(1)
-
-    def extend_sizes(self, partition: Partition) -> "SamplePlan":
-        """Return the plan for reading a short `partition` again. It at least doubles the sample."""
-        doubled = add_counts(partition.sample_sizes, partition.sample_sizes)
-        positive, negative = map(max, self.compute_sizes(partition.row_counts), doubled)
-        return SamplePlan((0, 0), self.totals, (positive, negative))
-
-
 class JobSample(NamedTuple):
     partitions: Sequence[Partition]
     # By class: ascending by priority, as indexes into the partitions' concatenated samples.
     rows: list[NDArray[np.intp]]
     row_counts: RowCounts  # Of the distinct rows in the files.
-    short_partitions: list[Partition]  # A row that their samples lack may belong to `rows`.
+    # A row that their samples lack may belong to `rows`, or a key that they lack to `row_counts`.
+    short_partitions: list[Partition]
 
 
 def create_request(
@@ -215,17 +214,21 @@ def read_partition(
         number_columns=columns if request.number_columns is None else request.number_columns,
         optional_columns=set(columns),
         withheld_columns=request.withheld_columns,
-        eager_column=None if request.id_column or request.ranges or rule else label,
     )
-    max_sizes = plan._replace(is_counted=False).compute_sizes((1 << 62, 1 << 62))
+    late_columns = _list_late_columns(table, request, columns)
+    early_columns = exclude_columns(selection.columns, late_columns)
+    number_check = NumberCheck(table, selection, early_columns, request.number_columns is not None)
+    row_bytes = table.estimate_row_bytes(selection.columns)
+    max_sizes = plan.compute_sizes((1 << 62, 1 << 62), row_bytes)
     sampler = RowSampler(max_sizes, seed, request.id_column)
     spellings: set[str] = set()
     reader = LabelReader(label, request.label_values)
     row_filter = rule and ReservedRowFilter(rule, keys)
-    for batch in table.read_batches(selection):
+    for batch in table.read_batches(replace(selection, columns=early_columns)):
         spellings |= list_label_spellings(batch, label)
         batch, labels = reader.select_rows(batch)
         check_ranges(batch, request.ranges)
+        number_check.add_batch(batch)
         if row_filter:
             batch, labels = row_filter.select_rows(batch, labels)
         sampler.add_batch(batch, labels)
@@ -234,12 +237,14 @@ def read_partition(
         row_filter.require_keys(file.name)
     sketch = sampler.sketch_builder.build_sketch() if request.id_column else None
     counts = (len(sketch.fraud_keys), sketch.legitimate_count) if sketch else sampler.row_counts
-    positive_size, negative_size = map(min, plan.compute_sizes(counts), max_sizes)
+    positive_size, negative_size = map(min, plan.compute_sizes(counts, row_bytes), max_sizes)
     if result := sampler.take_sample((positive_size, negative_size)):
         sample, priorities = result
+        if late_columns:
+            sample = add_late_columns(sample, table, selection, late_columns)
         cells = sample.cells.select(columns)
         untyped_columns = list(filter(set(sample.untyped_columns).__contains__, columns))
-        sample = replace(sample, cells=cells, untyped_columns=untyped_columns, row_paths=None)
+        sample = replace(sample, cells=cells, untyped_columns=untyped_columns)
     else:
         sample = Batch(file.name, pa.record_batch({}), np.empty(0, np.int64))
         priorities = np.empty(0)
@@ -248,13 +253,9 @@ def read_partition(
     counts = counts[0], size if sampler.is_complete(1) else max(counts[1], size + 1)
     return Partition(
         *(file.name, checksum, request, frozenset(keys), frozenset(spellings)),
-        *(counts, sample, priorities, sketch),
+        *(counts, sample, priorities, sketch, number_check.list_valid_keys()),
         has_reserved_rows=bool(row_filter and row_filter.has_reserved_rows),
     )
-
-
-def add_counts(*counts: RowCounts) -> RowCounts:
-    return sum(pair[0] for pair in counts), sum(pair[1] for pair in counts)
 
 
 def sum_row_counts(partitions: Sequence[Partition]) -> RowCounts:
@@ -273,18 +274,22 @@ def select_sample(partitions: Sequence[Partition], row_limits: RowCounts) -> Job
     if sketches := _list_sketches(partitions):
         order = order[~np.isin(priorities[order] - 1, merge_fraud_keys(sketches))]
     rows = np.split(order, [int(np.count_nonzero(priorities[order] < 1))])
-    counts, short_partitions = list(count_distinct_rows(partitions)), []
+    max_key = compute_max_key(sketches)
+    short_partitions = [p for p in partitions if p.id_sketch and p.id_sketch.max_key < max_key]
+    counts = list(count_distinct_rows(partitions))
     for index, limit in enumerate(row_limits):
         rows[index] = rows[index][:limit]
         is_full = len(rows[index]) == limit
         max_priority = priorities[rows[index]].max(initial=-1) if is_full else math.inf
-        counts[index] = max(counts[index], limit) if is_full else len(rows[index])
-        short_partitions += [
+        short_samples = [
             item
             for item in partitions
             if (size := item.sample_sizes[index]) < item.row_counts[index]
             and item.priorities[item.get_class_rows(index, size)].max(initial=-1) < max_priority
         ]
+        short_partitions += short_samples
+        size = len(rows[index])  # It is the files' count only if no sample lacks a row.
+        counts[index] = max(counts[index], size) if is_full or short_samples else size
     return JobSample(partitions, rows, (counts[0], counts[1]), [*dict.fromkeys(short_partitions)])
 
 
@@ -316,6 +321,15 @@ def encode_sample(sample: JobSample, spec: FeatureSpec, seed: int | None) -> Mem
     member_rows = MemberRows(features[:boundary], features[boundary:], sample.row_counts)
     id_hashes = convert_to_hashes(keys) if spec.id_column else None
     return remove_report_rows(member_rows, spec, id_hashes)
+
+
+def _list_late_columns(table: Table, request: ColumnRequest, columns: Sequence[str]) -> list[str]:
+    """Return those of `columns` that neither select a row nor need a check of every cell."""
+    if not has_late_columns(table, len(columns)):
+        return []
+    keys = msgspec.structs.replace(request, columns=()).list_key_columns()
+    text_numbers = [c for c in request.number_columns or () if not table.has_number_type(c)]
+    return exclude_columns(columns, [request.label, *keys, *request.ranges, *text_numbers])
 
 
 def _take_rows(partitions: Sequence[Partition], rows: NDArray[np.intp]) -> Iterator[Batch]:

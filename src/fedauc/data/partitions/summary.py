@@ -4,6 +4,7 @@ A summary depends on whether each column is numeric, but not on the rest of the 
 member computes it once per file, before the job if the file is there in time.
 """
 
+import operator
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
@@ -11,6 +12,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
+from numpy.typing import NDArray
 from xxhash import xxh32_intdigest
 
 from fedauc.data.batches.batch import Batch
@@ -19,7 +21,8 @@ from fedauc.data.errors import DataError
 from fedauc.data.features.column_statistics import Values
 from fedauc.data.features.spec import normalize_column_name
 from fedauc.data.fitting.profiling import hash_categories, measure_columns, read_texts
-from fedauc.data.partitions.samples import MIN_SAMPLE_SIZE, ColumnRequest, Partition, RowCounts
+from fedauc.data.partitions.sample_plan import MIN_SAMPLE_SIZE, RowCounts
+from fedauc.data.partitions.samples import ColumnRequest, Partition
 
 SUMMARY_ROW_COUNT = MIN_SAMPLE_SIZE  # Per class.
 MAX_HASHED_ROW_COUNT = 4096  # A sample has all fraud rows of a partition with at most this many.
@@ -36,6 +39,7 @@ class PartitionSummary:
     values: Values  # [column, class, field]; see `Profile`. UNKNOWN is not set.
     category_counts: list[tuple[Counter[str], Counter[str]] | None]  # By class.
     fraud_cells: Values  # [column, row], of all fraud rows up to MAX_HASHED_ROW_COUNT, or of none.
+    has_signs: NDArray[np.bool_]  # [column, 2]: whether the measured rows have -1, and 1.
 
     def select_columns(
         self, columns: list[Column], *others: "PartitionSummary"
@@ -53,6 +57,7 @@ class PartitionSummary:
             np.concatenate([part.values for part in parts])[indexes],
             [category_counts[index] for index in indexes],
             np.concatenate([part.fraud_cells for part in parts])[indexes],
+            np.concatenate([part.has_signs for part in parts])[indexes],
         )
 
     @cached_property
@@ -79,6 +84,23 @@ def summarize_partitions(
     return previous.select_columns(list(names), *others)
 
 
+def can_summarize(partition: Partition, previous: PartitionSummary | None) -> bool:
+    """Whether `summarize_partitions` needs no row that `shrink_sample` has removed."""
+    counts = partition.row_counts
+    sizes = map(min, counts, _compute_row_limits(counts[0]))
+    if all(map(operator.ge, partition.sample_sizes, sizes)):
+        return True
+    request = partition.request
+    if previous is None or request.number_columns is None:
+        return False
+    return set(previous.columns).issuperset(_list_columns(request, partition.sample))
+
+
+def _compute_row_limits(fraud_count: int) -> RowCounts:
+    is_complete = fraud_count <= MAX_HASHED_ROW_COUNT
+    return MAX_HASHED_ROW_COUNT if is_complete else SUMMARY_ROW_COUNT, SUMMARY_ROW_COUNT
+
+
 def _hash_rows(columns: list[Column], cells: Values) -> list[int]:
     """`cells` is [column, row]."""
     order = sorted(range(len(columns)), key=columns.__getitem__)
@@ -103,8 +125,7 @@ def _list_columns(request: ColumnRequest, sample: Batch) -> dict[Column, str]:
 
 def _measure_samples(partitions: Sequence[Partition], names: dict[Column, str]) -> PartitionSummary:
     fraud_count = sum(partition.row_counts[0] for partition in partitions)
-    is_complete = fraud_count <= MAX_HASHED_ROW_COUNT
-    limits = MAX_HASHED_ROW_COUNT if is_complete else SUMMARY_ROW_COUNT, SUMMARY_ROW_COUNT
+    is_complete, limits = fraud_count <= MAX_HASHED_ROW_COUNT, _compute_row_limits(fraud_count)
     positive_parts, negative_parts = (
         [item.sample.take_rows(item.get_class_rows(index, limit)) for item in partitions]
         for index, limit in enumerate(limits)
@@ -131,4 +152,5 @@ def _measure_samples(partitions: Sequence[Partition], names: dict[Column, str]) 
         np.stack(values, axis=1),
         category_counts,
         cells[:, : boundary if is_complete else 0].copy(),
+        (cells[:, np.r_[positive, negative], None] == [-1, 1]).any(axis=1),
     )

@@ -1,6 +1,8 @@
 """Decodes the columns of a Parquet file, whichever writer encoded them."""
 
+from bisect import bisect_right
 from collections.abc import Collection, Iterator, Sequence
+from itertools import accumulate
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -12,6 +14,8 @@ from fedauc.data.storage.base import SourceFile
 
 _MIN_DICTIONARY_GROUP_ROWS = 4096
 _MIN_THREADED_ROWS = 200_000  # A smaller file takes under 50 ms on one thread.
+_MAX_DICTIONARY_SIZE = 1 << 15  # Each batch has a copy of all values of its row group so far.
+_MAX_BUFFER_BYTES = 1 << 27  # Of all columns.
 _TEXT_TYPE_IDS = {pa.string().id, pa.large_string().id, pa.binary().id}
 
 
@@ -24,7 +28,8 @@ class ParquetReader:
         self._duration_columns = _find_duration_columns(self.schema)
         self._copied_types = dict.fromkeys(self._duration_columns, pa.duration("us"))
         row_groups = map(self.metadata.row_group, range(self.metadata.num_row_groups))
-        self._check_row_count(sum(row_group.num_rows for row_group in row_groups))
+        self._group_starts = [0, *accumulate(row_group.num_rows for row_group in row_groups)]
+        self._check_row_count(self._group_starts[-1])
 
     def read_cells(self, selection: Selection, batch_row_count: int) -> Iterator[pa.RecordBatch]:
         # A reader has one unit for all INT96 columns, so those in microseconds need a second one.
@@ -67,6 +72,18 @@ class ParquetReader:
             self._copied_types[name] = data_type
         return self._copied_types[name]
 
+    def has_number_type(self, name: str) -> bool:
+        checks = pa.types.is_floating, pa.types.is_integer, pa.types.is_boolean, pa.types.is_decimal
+        data_type = self.schema.field(name).type
+        return any(check(data_type) for check in checks)
+
+    def compute_row_bytes(self) -> float:
+        """Return the mean size of a row with all columns, encoded but not compressed."""
+        row_groups = map(self.metadata.row_group, range(self.metadata.num_row_groups))
+        return float(
+            sum(item.total_byte_size for item in row_groups) / max(self.metadata.num_rows, 1)
+        )
+
     def _check_row_count(self, row_count: int) -> None:
         """Arrow omits rows without an error if a count in the footer is too low."""
         if row_count != self.metadata.num_rows:
@@ -76,23 +93,28 @@ class ParquetReader:
     def _read_dictionaries(
         self, names: Sequence[str], batch_row_count: int, dictionary_columns: Collection[str]
     ) -> Iterator[pa.RecordBatch]:
-        """Continue with plain text at a DELTA encoding, which Arrow cannot read as a dictionary.
+        """Continue with plain text in a column of many values, and in all after an error.
 
-        The encodings are not looked up: `RowGroupMetaData.column` aborts the process if the footer
-        is damaged.
+        Arrow cannot read a DELTA encoding as a dictionary. The encodings are not looked up:
+        `RowGroupMetaData.column` aborts the process if the footer is damaged.
         """
         row_count = 0
-        try:
-            for cells in self._read_columns(names, batch_row_count, dictionary_columns):
-                row_count += len(cells)
-                yield cells
-        except (OSError, pa.ArrowException):
-            if not dictionary_columns:
-                raise
-            for cells in self._read_columns(names, batch_row_count):
-                if row_count < len(cells):
-                    yield cells[max(row_count, 0) :]
-                row_count -= len(cells)
+        while dictionary_columns:
+            try:
+                for cells in self._read_columns(
+                    names, batch_row_count, dictionary_columns, first_row=row_count
+                ):
+                    sizes = {name: len(cells[name].dictionary) for name in dictionary_columns}
+                    if max(sizes.values()) > _MAX_DICTIONARY_SIZE:
+                        break
+                    row_count += len(cells)
+                    yield cells
+                else:
+                    return
+                dictionary_columns = [n for n in sizes if sizes[n] <= _MAX_DICTIONARY_SIZE]
+            except (OSError, pa.ArrowException):
+                break
+        yield from self._read_columns(names, batch_row_count, first_row=row_count)
 
     def _read_columns(
         self,
@@ -100,6 +122,7 @@ class ParquetReader:
         batch_row_count: int = 1 << 16,
         dictionary_columns: Collection[str] = (),
         int96_unit: str = "ns",
+        first_row: int = 0,
     ) -> Iterator[pa.RecordBatch]:
         with (
             self._file.open() as source,
@@ -107,14 +130,20 @@ class ParquetReader:
                 source,
                 metadata=self.metadata,
                 read_dictionary=dictionary_columns,
-                buffer_size=self._file.buffer_bytes,
+                buffer_size=min(self._file.buffer_bytes, _MAX_BUFFER_BYTES // len(names)),
                 pre_buffer=False,
                 coerce_int96_timestamp_unit=int96_unit,
                 page_checksum_verification=True,
             ) as file,
         ):
             is_large = self.metadata.num_rows >= _MIN_THREADED_ROWS
-            yield from file.iter_batches(batch_row_count, columns=names, use_threads=is_large)
+            first_group = bisect_right(self._group_starts, first_row) - 1 if first_row else 0
+            groups = range(first_group, self.metadata.num_row_groups)
+            skipped_count = first_row - self._group_starts[first_group]
+            for cells in file.iter_batches(batch_row_count, groups, names, use_threads=is_large):
+                if skipped_count < len(cells):
+                    yield cells[skipped_count:] if skipped_count > 0 else cells
+                skipped_count -= len(cells)
 
     def _is_text(self, name: str) -> bool:
         return self.schema.field(name).type.id in _TEXT_TYPE_IDS

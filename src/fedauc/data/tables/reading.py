@@ -11,19 +11,13 @@ from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
-from functools import cache, cached_property
+from functools import cached_property
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 
-from fedauc.data.batches.batch import (
-    UNPARSED_COLUMN,
-    Batch,
-    DecimalMark,
-    LineParser,
-    convert_to_plain_type,
-)
+from fedauc.data.batches.batch import Batch, DecimalMark, convert_to_plain_type
 from fedauc.data.batches.merging import merge_small_batches
 from fedauc.data.batches.selection import Selection
 from fedauc.data.csv.layout import CsvLayout, detect_layout
@@ -43,7 +37,8 @@ from fedauc.data.storage.sources import (
 )
 from fedauc.data.tables.parquet_reading import ParquetReader
 
-BATCH_ROW_COUNT = 1 << 16
+BATCH_ROW_COUNT, MAX_BATCH_CELL_COUNT = 1 << 16, 1 << 23
+CELL_BYTES = 8  # An estimate.
 
 
 class Table(ABC):
@@ -86,7 +81,6 @@ class Table(ABC):
             columns=list_names(names) or self.column_names[:1],
             number_columns=set(list_names(selection.number_columns)),
             copied_columns=list_names(selection.copied_columns),
-            eager_column=names.get(selection.eager_column or ""),
         )
 
         added_columns = [column for column in selection.columns if column not in names]
@@ -102,26 +96,24 @@ class Table(ABC):
                 arrays.append(pa.repeat(pa.scalar(value, pa.string()), len(cells)))
             return pa.RecordBatch.from_arrays(arrays, columns)
 
-        @cache  # Only batches with the same function can be merged.
-        def wrap_parser(parse_lines: LineParser) -> LineParser:
-            return lambda lines: select_cells(parse_lines(lines))
-
         with report_read_errors(self.path):
             for batch in filter(len, self._read_batches(own_selection)):
-                if batch.parse_lines:
-                    cells = batch.cells.rename_columns([selection.eager_column, UNPARSED_COLUMN])
-                else:
-                    cells = select_cells(batch.cells)
                 selected_batch = replace(
                     batch,
-                    cells=cells,
+                    cells=select_cells(batch.cells),
                     untyped_columns=columns if batch.untyped_columns else added_columns,
-                    parse_lines=batch.parse_lines and wrap_parser(batch.parse_lines),
                 )
                 # The CSV parser has validated its text.
                 yield selected_batch if batch.untyped_columns else selected_batch.validate_text()
             if self.file:
                 self.file.check_version()
+
+    def estimate_row_bytes(self, columns: Collection[str]) -> float:
+        return CELL_BYTES * max(len(columns), 1)
+
+    def has_number_type(self, column: str) -> bool:
+        """Whether the type of `column` shows that each of its cells is a number or is missing."""
+        return False
 
     def list_column_keys(self) -> list[str]:
         """Return the normalized names of the file's columns and of its partition columns."""
@@ -169,7 +161,18 @@ class ParquetTable(Table):
         self.file, self.row_count = file, self._reader.metadata.num_rows
 
     def _read_batches(self, selection: Selection) -> Iterator[Batch]:
-        return _add_row_numbers(self.path, self._reader.read_cells(selection, BATCH_ROW_COUNT))
+        row_count = min(BATCH_ROW_COUNT, MAX_BATCH_CELL_COUNT // len(selection.columns))
+        return _add_row_numbers(self.path, self._reader.read_cells(selection, row_count))
+
+    def estimate_row_bytes(self, columns: Collection[str]) -> float:
+        """Long texts show only in the size of all columns."""
+        has_all_columns = len(columns) >= len(self.column_names)
+        stored_bytes = self._reader.compute_row_bytes() if has_all_columns else 0
+        return max(super().estimate_row_bytes(columns), stored_bytes)
+
+    def has_number_type(self, column: str) -> bool:
+        names = self._names_by_key.get(normalize_column_name(column), [])
+        return len(names) == 1 and self._reader.has_number_type(names[0])
 
     def _get_type(self, name: str) -> pa.DataType:
         return self._reader.get_copied_type(name)
