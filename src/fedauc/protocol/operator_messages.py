@@ -46,6 +46,7 @@ class Promotion(msgspec.Struct, frozen=True):
     absent_members: list[str] = []  # The promoted job's `large_holders` that this job lacked.
     # Optional columns on which the alerts have never depended. 0.3.0 did not measure that.
     unneeded_columns: list[str] | msgspec.UnsetType = msgspec.UNSET
+    anchor_version: int | None = None  # Of its warm starts, if that is not the last version.
     # A copy of `outcome` for the JSON output, which has no properties.
     encoded_outcome: str = msgspec.field(default="", name="outcome")
 
@@ -134,6 +135,7 @@ class ModelSummary(msgspec.Struct, frozen=True):
     # Whether the newest result of a job that may promote is a failure or a refused promotion.
     has_retrain_failed: bool = False
     fraud_ceiling: int = 0  # The total of the members that `member_count` counts.
+    anchor_version: int | None = None  # That of the promoted version: see `Anchor`.
 
 
 class MemberFinding(msgspec.Struct, frozen=True):
@@ -328,6 +330,17 @@ class PutChunk(Request, frozen=True):
     model_name: str = DEFAULT_MODEL
 
 
+class Anchor(msgspec.Struct, frozen=True):
+    """An ancestor of the promoted version, which bounds the total loss of a chain of warm starts.
+
+    It is the chain's cold start, an operator's promotion, or a version that was clearly better than
+    the previous anchor. The chunks have its scores of all report rows, as those of `Baseline` do.
+    """
+
+    version: int
+    chunk_digests: list[bytes]
+
+
 class Baseline(msgspec.Struct, frozen=True):
     """The promoted version's float32 scores of the report rows: by class, then in table order."""
 
@@ -337,6 +350,10 @@ class Baseline(msgspec.Struct, frozen=True):
     has_alert_threshold: bool = False
     caveat: str = ""  # Why its AUC on these rows is only an upper bound, after "version N".
     has_groups: bool = False  # The chunks continue with a uint32 per row: its day or card.
+    anchor: Anchor | None = None  # Only if the job starts warm from `version`.
+
+    def list_chunk_digests(self) -> list[bytes]:
+        return self.chunk_digests + (self.anchor.chunk_digests if self.anchor else [])
 
 
 class AnnounceJob(Request, frozen=True):
@@ -366,7 +383,7 @@ class SubmitJob(ConditionalRequest, frozen=True):
         return self.chunk_digests[: len(self.chunk_digests) - self.report_chunk_count]
 
     def list_chunk_digests(self) -> list[bytes]:
-        return self.chunk_digests + (self.baseline.chunk_digests if self.baseline else [])
+        return self.chunk_digests + (self.baseline.list_chunk_digests() if self.baseline else [])
 
 
 class PrepareJob(Request, frozen=True):

@@ -3,11 +3,12 @@ import pyarrow as pa
 import pytest
 
 from fedauc.data.encoding.rows import MemberRows
-from fedauc.data.features.hash_filter import create_hash_filter
+from fedauc.data.features.hash_filter import MAX_FILTER_ROW_COUNT, create_hash_filter
 from fedauc.data.holdout.parts import extend_report_filter
 from fedauc.data.partitions.loading import load_member_rows
 from fedauc.data.splitting.report_filter import remove_report_rows
-from fedauc.protocol.compressed_spec import compress_spec, decompress_spec
+from fedauc.protocol.compressed_spec import MAX_SPEC_BYTES, compress_spec, decompress_spec
+from fedauc.replication.consensus.node import MAX_ENTRY_BYTES
 from testing.card_tables import ID_COLUMN
 from testing.split_tables import create_window, mark_parts, read_table, scale_columns, write_table
 
@@ -26,11 +27,16 @@ def test_filters_of_a_growing_table_share_their_false_matches():
 
 
 @pytest.mark.parametrize("id_column", [None, ID_COLUMN])
-@pytest.mark.parametrize(("member_count", "has_both_classes"), [(12, True), (10**5, False)])
-def test_member_keeps_no_report_row(tmp_path, id_column, member_count, has_both_classes):
+@pytest.mark.parametrize(
+    ("max_count", "has_both_classes"), [(1000, True), (500, False), (90, False)]
+)
+def test_member_keeps_no_report_row(monkeypatch, tmp_path, id_column, max_count, has_both_classes):
+    """The report would have about 150 fraud and 600 legitimate rows."""
+    monkeypatch.setattr("fedauc.data.holdout.parts.MAX_FILTER_ROW_COUNT", max_count)
     table = create_window(0, 10)
     holdout = read_table(tmp_path, table, optional=["x0"], id_column=id_column)
-    spec = decompress_spec(compress_spec(extend_report_filter(holdout, member_count).spec))
+    spec = decompress_spec(compress_spec(extend_report_filter(holdout).spec))
+    assert len(spec.report_filter.prefix_gaps) <= 4 * max_count
     copy = scale_columns(table, ["x1"] if id_column else []).drop_columns("x0")
     features, labels = (
         read_table(tmp_path, copy, optional=["x0"], spec=spec).features,
@@ -45,6 +51,11 @@ def test_member_keeps_no_report_row(tmp_path, id_column, member_count, has_both_
     for sample, is_class in ((rows.positive, labels), (rows.negative, ~labels)):
         expected = {row.tobytes() for row in features[is_class & ~is_removed]}
         assert {row.tobytes() for row in sample} <= expected and len(sample) > 0.95 * len(expected)
+
+
+def test_largest_filter_leaves_most_of_a_log_entry_and_of_a_members_spec():
+    hashes = np.random.default_rng(0).integers(0, 2**64, MAX_FILTER_ROW_COUNT, np.uint64)
+    assert len(create_hash_filter(hashes).prefix_gaps) < min(MAX_ENTRY_BYTES, MAX_SPEC_BYTES) / 3
 
 
 def test_false_match_removes_no_frequent_row(tmp_path):

@@ -297,6 +297,20 @@ def test_accepted_difference_is_refused_again_once_it_becomes_gross(system, was_
     assert run_job_with_findings(system, [1] * 10, is_gross).is_promoted == (was_gross >= is_gross)
 
 
+@pytest.mark.parametrize(
+    ("shared_count", "declaration", "is_promoted"),
+    [(0, None, True), (10, None, False), (10, False, True)],
+)
+def test_shared_table_whose_report_exceeds_the_filter_is_refused(
+    system, monkeypatch, shared_count, declaration, is_promoted
+):
+    monkeypatch.setattr("fedauc.rounds.policy.promotion.MAX_FILTER_ROW_COUNT", len(LABELS) - 1)
+    start_job(system, has_member_rows=declaration)
+    finding = DataFinding(kind="shared_rows", text="report rows", fraud_count=shared_count)
+    report_data(system.members[0], findings=[finding])
+    assert finish_with_promotion(system).is_promoted == is_promoted
+
+
 def test_model_that_ranks_the_members_rows_wrongly_is_not_promoted(system):
     for member in system.members:
         counts = member.rows.row_counts

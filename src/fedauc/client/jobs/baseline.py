@@ -26,7 +26,7 @@ from fedauc.data.splitting.row_hashes import Mask, compute_group_ids
 from fedauc.errors import FedaucError, escape_text
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec
-from fedauc.protocol.operator_messages import Baseline
+from fedauc.protocol.operator_messages import Anchor, Baseline
 from fedauc.rounds.state.records import compute_digest
 from fedauc.training.holdout.chunks import MAX_CHUNK_BYTES, Indexes
 from fedauc.training.holdout.parts import compute_report_mask
@@ -61,10 +61,7 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) ->
     data = np.concatenate(scores).tobytes()
     if group_ids is not None:
         data += np.unique(group_ids, return_inverse=True)[1].astype(np.uint32).tobytes()
-    chunks = [
-        data[start : start + MAX_CHUNK_BYTES] for start in range(0, len(data), MAX_CHUNK_BYTES)
-    ]
-    digests = list(map(compute_digest, chunks))
+    digests, chunks = _create_chunks(data)
     thresholds = model.metrics.thresholds if model.metrics else []
     baseline = Baseline(
         model.version,
@@ -73,7 +70,31 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) ->
         caveat=holdout.baseline_caveat,
         has_groups=group_ids is not None,
     )
-    return ScoredBaseline(baseline, dict(zip(digests, chunks, strict=True)), findings)
+    return ScoredBaseline(baseline, chunks, findings)
+
+
+def score_anchor(
+    spec: JobSpec, model: TrainedModel, holdout: SplitHoldout
+) -> tuple[Anchor, dict[bytes, bytes]] | None:
+    """Return None if the table no longer has the columns of `model`, which ends its chain."""
+    if not set(model.feature_spec.column_names) <= set(holdout.batches[0].cells.column_names):
+        return None
+    is_report = compute_report_mask(holdout, spec.reference_fraction, bool(spec.reference))
+    try:
+        scores = _score_report_rows(spec, model, replace(holdout, is_compared=None), is_report)
+    except FedaucError:  # The promoted model has the same error, or a column has another type.
+        return None
+    digests, chunks = _create_chunks(np.concatenate(scores).tobytes())
+    return Anchor(model.version, digests), chunks
+
+
+def _create_chunks(data: bytes) -> tuple[list[bytes], dict[bytes, bytes]]:
+    """Return the digests in their order, and the chunks by digest."""
+    chunks = [
+        data[start : start + MAX_CHUNK_BYTES] for start in range(0, len(data), MAX_CHUNK_BYTES)
+    ]
+    digests = list(map(compute_digest, chunks))
+    return digests, dict(zip(digests, chunks, strict=True))
 
 
 def _include_trained_rows(

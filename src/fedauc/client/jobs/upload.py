@@ -17,7 +17,7 @@ from typing import Any
 
 import msgspec
 
-from fedauc.client.jobs.baseline import ScoredBaseline, score_baseline
+from fedauc.client.jobs.baseline import ScoredBaseline, score_anchor, score_baseline
 from fedauc.client.jobs.holdout_checks import refuse_inverted_labels
 from fedauc.client.jobs.submission import (
     adapt_job_table,
@@ -36,6 +36,7 @@ from fedauc.data.holdout.parts import SplitHoldout, extend_report_filter
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec
+from fedauc.protocol.stored_model import StoredModel
 
 
 class JobUpload:
@@ -95,20 +96,21 @@ class JobUpload:
             partial(loop.call_soon_threadsafe, self._start_task, function)
             for function in (self._store_chunk, self._request_snapshot)
         )
-        self._tasks.append(size_task := asyncio.ensure_future(self._fetch_model_size()))
+        self._tasks.append(summary_task := asyncio.ensure_future(self._fetch_summary()))
         file_versions = await asyncio.to_thread(read_file_versions, spec)
         directory_times = await asyncio.to_thread(read_directory_times, spec)
         holdout, parent, split_findings = await asyncio.to_thread(
             read_job_table, spec, self._parent, self._promoted
         )
-        member_count, fraud_ceiling = await size_task
+        fraud_ceiling = summary.fraud_ceiling if (summary := await summary_task) else 0
         holdout = await asyncio.to_thread(adapt_job_table, spec, holdout, parent, fraud_ceiling)
         resolved = resolve_model(spec, parent, holdout.spec, fraud_ceiling)
         arguments = spec, request_id, holdout, parent, fraud_ceiling, on_chunk, on_reference
-        _, request, scored = await asyncio.gather(
-            self._complete_feature_spec(resolved, holdout, member_count),
+        _, request, scored, anchor = await asyncio.gather(
+            self._complete_feature_spec(resolved, holdout),
             asyncio.to_thread(create_request, *arguments),
             self._score_baseline(holdout),
+            self._score_anchor(summary, parent, holdout),
         )
         # The table digests come from a second read of the files.
         if changes := file_versions ^ await asyncio.to_thread(read_file_versions, spec):
@@ -119,21 +121,18 @@ class JobUpload:
             request,
             feature_spec=self._feature_spec,
             attempt_id=self._attempt_id,
-            baseline=scored.baseline if scored else None,
+            baseline=msgspec.structs.replace(scored.baseline, anchor=anchor) if scored else None,
             table_findings=split_findings + (scored.findings if scored else []),
         )
 
-    async def _fetch_model_size(self) -> tuple[int, int]:
-        """Return the member count and the fraud ceiling. Also fetch the stored chunks' digests."""
+    async def _fetch_summary(self) -> api.ModelSummary | None:
+        """Also fetch the stored chunks' digests. Without the model, the leader refuses the job."""
         await self._enrollment
         models, self._stored_digests = await asyncio.gather(
             self._call_leader(api.ListModels(), list[api.ModelSummary]),
             self._call_leader(api.ListChunks(self._spec.model_name), set[bytes]),
         )
-        for model in models:
-            if model.name == self._spec.model_name:
-                return model.member_count, model.fraud_ceiling
-        return 0, 0  # The leader refuses the job.
+        return next((model for model in models if model.name == self._spec.model_name), None)
 
     def _confirm_request(self, request: api.SubmitJob, fraud_ceiling: int) -> None:
         """Read the tables again, because a directory may have been replaced and restored."""
@@ -148,10 +147,8 @@ class JobUpload:
         if not self._has_ended:  # A thread may outlive a failed submission.
             self._tasks.append(asyncio.ensure_future(function(*arguments)))
 
-    async def _complete_feature_spec(
-        self, spec: JobSpec, holdout: SplitHoldout, member_count: int
-    ) -> None:
-        holdout = await asyncio.to_thread(extend_report_filter, holdout, member_count)
+    async def _complete_feature_spec(self, spec: JobSpec, holdout: SplitHoldout) -> None:
+        holdout = await asyncio.to_thread(extend_report_filter, holdout)
         self._feature_spec = holdout.spec
         self._start_task(self._announce_job, spec)
 
@@ -172,6 +169,24 @@ class JobUpload:
         for digest, data in scored.chunks.items():
             self._start_task(self._store_chunk, digest, data)
         return scored
+
+    async def _score_anchor(
+        self, summary: api.ModelSummary | None, parent: TrainedModel | None, holdout: SplitHoldout
+    ) -> api.Anchor | None:
+        if not (summary and parent and parent.version == summary.promoted_version):
+            return None
+        if summary.anchor_version is None:
+            return None
+        request = api.GetModel(summary.anchor_version, summary.name)
+        model = TrainedModel(
+            **msgspec.structs.asdict(await self._call_leader(request, StoredModel))
+        )
+        if (scored := await asyncio.to_thread(score_anchor, self._spec, model, holdout)) is None:
+            return None
+        anchor, chunks = scored
+        for digest, data in chunks.items():
+            self._start_task(self._store_chunk, digest, data)
+        return anchor
 
     async def _store_chunk(self, digest: bytes, data: bytes) -> None:
         self._chunks[digest] = data

@@ -11,6 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 FALSE_MATCH_RATE = 0.01
+# A row takes 4 bytes in the job's log entry, and about 1.3 in each member's copy.
+MAX_FILTER_ROW_COUNT = 1 << 20
 # The share of a class's rows that occur twice in the held-out table estimates the share of new rows
 # that equal one of its unique rows by chance (Good-Turing). Members would lose those.
 MAX_CHANCE_MATCH_SHARE = 0.05

@@ -58,7 +58,7 @@ class Split(msgspec.Struct, frozen=True, omit_defaults=True):
     table_digest: str = ""  # Of all row hashes together. It recognizes an unchanged table.
     file_digest: str = ""  # The table's SHA-256, if an earlier release stored no `table_digest`.
     last_day: int | None = None  # Since 1970. No row of a later day in `time_column` has trained.
-    # uint64 hashes of the trained fraud rows, which reveal a false declaration of row identity.
+    # They reveal a false declaration of row identity: see `splitting/trained_hashes.py`.
     # Only the job's log record has them: see `create_member_spec`.
     trained_row_hashes: bytes = b""
     has_member_rows: bool = False  # Set when the model is read from the log: see `Job`.

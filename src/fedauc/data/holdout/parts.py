@@ -12,6 +12,7 @@ from fedauc.data.encoding.inputs import Encoder
 from fedauc.data.encoding.row_ids import hash_ids
 from fedauc.data.encoding.rows import Holdout
 from fedauc.data.errors import DataError
+from fedauc.data.features.hash_filter import MAX_FILTER_ROW_COUNT
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.features.split import UNUSED_ROW_HASH, Split, SplitRule, mark_report_rows
 from fedauc.data.splitting.hashed_table import HashedTable
@@ -34,6 +35,11 @@ from fedauc.data.splitting.split_rules import (
     inherit_rule,
     require_identity,
 )
+from fedauc.data.splitting.trained_hashes import (
+    encode_trained_hashes,
+    estimate_match_count,
+    match_trained_hashes,
+)
 from fedauc.data.splitting.trained_rows import RowIdentityError, get_stored_split, mark_trained_rows
 from fedauc.data.threads import create_array_executor
 
@@ -41,11 +47,7 @@ MAX_MOVED_SHARE = 0.05  # Of the report's fraud rows. Fewer matches may be recur
 # If more fraud rows than this equal exactly one other row, rows of two tables match by chance too.
 MAX_PAIRED_SHARE = 0.01
 MIN_COPIED_ROW_COUNT = 100  # The counts of fewer distinct rows may have a divisor by design.
-MAX_TRAINED_HASH_COUNT = 1 << 16
 MIN_COMPARED_COUNT = 200  # Fewer fraud rows cannot show a loss of 0.01 AUC.
-# Limits of a filter with legitimate rows. A row takes about 1.3 bytes, and each member gets a copy.
-MAX_FILTER_ROW_COUNT = 1 << 19
-MAX_SENT_ROW_COUNT = 40_000_000
 
 
 @dataclasses.dataclass(frozen=True)
@@ -73,7 +75,9 @@ def split_table(
             rule = inherit_rule(table, settings, spec, parent)
             is_moved = _find_moved_rows(table, rule, parent)
             is_exposed = _find_exposed_rows(table, settings, parent)
-            if count := (is_exposed & ~table.mark_selected_rows(rule)).sum():
+            if count := (
+                is_exposed & _limit_fraud_rows(~table.mark_selected_rows(rule), table.labels)
+            ).sum():
                 raise RowIdentityError(_describe_exposure(count, settings, parent))
         except RowIdentityError as error:
             rule, parent, warm_start_error = None, None, str(error)
@@ -81,20 +85,22 @@ def split_table(
     rule = rule or create_rule(table, settings, spec, promoted)
     is_selected = table.mark_selected_rows(rule)
     is_trained = is_selected | is_moved
-    is_report, is_compared, caveat = ~is_trained, None, ""
+    is_report, is_compared, caveat = _limit_fraud_rows(~is_trained, table.labels), None, ""
     if promoted:
         is_excluded, caveat = _find_promoted_rows(table, settings, is_report, promoted)
         is_compared = is_report & ~is_excluded
     hashes = np.where(is_report | is_selected, table.hash_rows(rule), np.uint64(UNUSED_ROW_HASH))
 
-    trained_hashes, separate = [_list_trained_hashes(table, is_trained, spec)], None
+    table_hashes, separate = _list_trained_hashes(table, is_trained, spec), None
+    separate_hashes = np.empty(0, np.uint64)
     if reference:
         reference_hashes = _hash_reference_rows(reference, table, rule, is_report, spec)
         separate = Holdout(spec, reference.batches, reference.labels, reference_hashes)
         is_used = reference_hashes != UNUSED_ROW_HASH
-        trained_hashes.append(_list_trained_hashes(reference, is_used, spec))
+        separate_hashes = _list_trained_hashes(reference, is_used, spec)
 
-    spec = replace(spec, split=(split := _describe_split(table, rule, trained_hashes, parent)))
+    split = _describe_split(table, rule, table_hashes, separate_hashes, parent)
+    spec = replace(spec, split=split)
     holdout = SplitHoldout(
         spec,
         table.batches,
@@ -114,12 +120,19 @@ def split_table(
     return _set_report_filter(holdout, is_report, [table.labels])
 
 
-def extend_report_filter(holdout: SplitHoldout, member_count: int) -> SplitHoldout:
-    """Add the report's legitimate rows to the filter, if `member_count` copies are affordable."""
+def _limit_fraud_rows(is_report: Mask, labels: Mask) -> Mask:
+    """Keep evenly spaced fraud rows, so that the report filter can hold all that remain."""
+    if len(rows := np.flatnonzero(is_report & labels)) <= MAX_FILTER_ROW_COUNT:
+        return is_report
+    is_kept = is_report & ~labels
+    is_kept[rows[np.arange(MAX_FILTER_ROW_COUNT) * len(rows) // MAX_FILTER_ROW_COUNT]] = True
+    return is_kept
+
+
+def extend_report_filter(holdout: SplitHoldout) -> SplitHoldout:
+    """Add the report's legitimate rows to the filter, if it can hold them."""
     is_report = _mark_report_rows(holdout)
-    row_count = int(is_report.sum())
-    is_too_large = row_count > MAX_FILTER_ROW_COUNT or row_count * member_count > MAX_SENT_ROW_COUNT
-    if is_too_large or holdout.spec.member_rule:
+    if is_report.sum() > MAX_FILTER_ROW_COUNT or holdout.spec.member_rule:
         return holdout
     return _set_report_filter(holdout, is_report, [holdout.labels, ~holdout.labels])
 
@@ -168,7 +181,9 @@ def _find_exposed_rows(table: HashedTable, settings: SplitSettings, model: Featu
     is_shared = split.has_member_rows or (settings.has_member_rows and not model.member_rule)
     if settings.has_member_rows is False or not is_shared or not split.table_digest:
         return is_exposed
-    if split.table_digest == table.compute_digest(split.rules[0]):
+    # The digest ignores the order of the rows, on which `_limit_fraud_rows` depends.
+    is_unchanged = split.table_digest == table.compute_digest(split.rules[0])
+    if is_unchanged and table.labels.sum() <= MAX_FILTER_ROW_COUNT:
         return is_exposed
     is_exposed[table.labels] = True
     columns = [model.id_column] if model.id_column else model.column_names
@@ -196,13 +211,16 @@ def _find_moved_rows(table: HashedTable, rule: SplitRule, parent: FeatureSpec) -
     Raise `RowIdentityError` if there are so many that the job must start cold.
     """
     is_report_fraud = table.labels & ~table.mark_selected_rows(rule)
-    is_match, is_identified = _match_trained_rows(table, parent)
-    if (count := (is_match & is_report_fraud).sum()) > MAX_MOVED_SHARE * is_report_fraud.sum():
+    if not (parent.split and parent.split.trained_row_hashes):
+        return np.zeros_like(table.labels)
+    hashes = _hash_fraud_rows(table, parent)[:, is_report_fraud[table.labels]]
+    count = estimate_match_count(parent.split, hashes)
+    if count > MAX_MOVED_SHARE * is_report_fraud.sum():
         raise RowIdentityError(
             f"trained on {count:,} of the report's fraud rows, so a split by "
             f"{rule.describe_key()} does not keep a row in its part"
         )
-    return is_identified & is_report_fraud
+    return _identify_trained_rows(table, parent) & is_report_fraud
 
 
 def _find_promoted_rows(
@@ -213,7 +231,7 @@ def _find_promoted_rows(
     try:
         split = get_stored_split(promoted, table.column_names)
         is_found = mark_trained_rows(split, table.hash_keys, table.labels)
-        is_found |= _match_trained_rows(table, promoted)[1]
+        is_found |= _identify_trained_rows(table, promoted)
         if not min(table.compute_class_shares(is_report & ~is_found)):
             raise RowIdentityError("may have trained on all report rows of a class")
         is_trained = is_report & is_found
@@ -250,18 +268,21 @@ def _hash_reference_rows(
 
 
 def _describe_split(
-    table: HashedTable, rule: SplitRule, trained_hashes: list[Hashes], parent: FeatureSpec | None
+    table: HashedTable,
+    rule: SplitRule,
+    table_hashes: Hashes,
+    separate_hashes: Hashes,
+    parent: FeatureSpec | None,
 ) -> Split:
-    """`trained_hashes` has the results of `_list_trained_hashes` for the job's tables."""
+    """The hashes are the results of `_list_trained_hashes` for `table` and for `reference`."""
     earlier, last_day = (parent.split if parent else None) or Split(), None
     if rule.time_column:
         last_day = max(int(decode_days(table.hash_rows(rule)).max()), earlier.last_day or 0)
-    hashes = np.unique(np.concatenate(trained_hashes))[:MAX_TRAINED_HASH_COUNT]
     return Split(
         (rule,),
         table.compute_digest(rule),
         last_day=last_day,
-        trained_row_hashes=hashes.astype("<u8").tobytes() or earlier.trained_row_hashes,
+        trained_row_hashes=encode_trained_hashes(table_hashes, separate_hashes, earlier),
     )
 
 
@@ -270,19 +291,18 @@ def _list_trained_hashes(table: HashedTable, is_trained: Mask, spec: FeatureSpec
     return np.unique(hashes[hashes != UNUSED_ROW_HASH])
 
 
-def _match_trained_rows(table: HashedTable, spec: FeatureSpec) -> tuple[Mask, Mask]:
-    """Return the rows that match a trained fraud row, and those of them that are that row.
+def _identify_trained_rows(table: HashedTable, spec: FeatureSpec) -> Mask:
+    """Return the rows that match a trained fraud row, unless they may do so by chance.
 
     Leaving out chance matches would bias the report, because they are its most unusual fraud rows.
     """
-    is_match, is_identified = np.zeros((2, len(table.labels)), np.bool_)
+    is_identified = np.zeros_like(table.labels)
     if spec.split and spec.split.trained_row_hashes:
-        trained_hashes = np.frombuffer(spec.split.trained_row_hashes, "<u8")
-        matches = np.isin(_hash_fraud_rows(table, spec), trained_hashes)
-        is_match[table.labels], counts = matches.any(axis=0), _count_equal_rows(table, spec)
+        matches = match_trained_hashes(spec.split, _hash_fraud_rows(table, spec))
+        counts = _count_equal_rows(table, spec)
         matches[0] &= (counts == 2).sum() <= MAX_PAIRED_SHARE * (counts == 1).sum()
         is_identified[table.labels] = matches.any(axis=0)
-    return is_match, is_identified
+    return is_identified
 
 
 def _hash_fraud_rows(table: HashedTable, spec: FeatureSpec) -> Hashes:

@@ -1,7 +1,7 @@
 """No member trains on a fraud row of the report, even if its own files hold that row.
 
 A row is recognized by its ID if the job has an `id_column`, and else by its encoded inputs. The
-report's legitimate rows are covered too if the larger filter is affordable.
+report's legitimate rows are covered too, up to `MAX_FILTER_ROW_COUNT` rows in all.
 """
 
 import numpy as np

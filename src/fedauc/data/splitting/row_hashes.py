@@ -69,11 +69,19 @@ def decode_days(hashes: Hashes) -> NDArray[np.int32]:
 
 
 def compute_group_ids(hashes: Hashes, rule: SplitRule) -> Hashes | None:
-    """Return each row's day or `split_column` value. A row without one is its own group."""
-    if not ((rule.split_column or rule.time_column) and hashes.any()):
+    """Return each row's day, `split_column` value or ID. A row without one is its own group."""
+    if not (rule.split_column or rule.time_column or _has_repeated_ids(hashes, rule)):
+        return None
+    if not hashes.any():
         return None
     ids = hashes >> np.uint64(32) << np.uint64(32) if rule.time_column else hashes
     return np.where(ids == UNUSED_ROW_HASH, np.arange(len(ids), dtype=np.uint64), ids)
+
+
+def _has_repeated_ids(hashes: Hashes, rule: SplitRule) -> bool:
+    """Rows with equal values may be independent, but those with one ID are not."""
+    ids = np.sort(hashes[hashes != UNUSED_ROW_HASH]) if rule.id_column else hashes[:0]
+    return bool((ids[1:] == ids[:-1]).any())
 
 
 def mark_frequent_rows(hashes: Hashes) -> Mask:

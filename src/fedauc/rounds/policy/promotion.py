@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
+from fedauc.data.features.hash_filter import MAX_FILTER_ROW_COUNT
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.policy.absent_holders import describe_lost_share, find_absent_holders
@@ -91,6 +92,7 @@ def review_promotion(
         # Rules 1 and 3.
         *(f"held-out table: {item.text}" for item in job.table_findings if item.is_fault),
         *column_review.objections,
+        *_check_filter_coverage(record, job, state),
         *([] if record.metrics.auc >= MIN_AUC else [f"the held-out AUC is below {MIN_AUC}"]),
         # Rule 2, beside `promotion.is_promoted`.
         *_check_accumulated_loss(promotion, job, reader),
@@ -130,6 +132,19 @@ def _is_fault_accepted(finding: DataFinding, accepted_keys: list[FindingKey]) ->
     """fedauc 0.3 stored the key of an accepted fault without its prefix."""
     keys = [_get_fault_key(finding, is_gross) for is_gross in (True, finding.is_gross)]
     return any(key in accepted_keys for key in [*keys, get_finding_key(finding)])
+
+
+def _check_filter_coverage(
+    record: VersionCommitted, job: JobStarted, state: ModelState
+) -> Iterator[str]:
+    """The thresholds would come from legitimate rows on which members have trained."""
+    row_count = sum(record.metrics.positive_histogram) + sum(record.metrics.negative_histogram)
+    is_shared = state.jobs[-1].has_member_rows and job.spec.has_member_rows is None
+    if is_shared and row_count > MAX_FILTER_ROW_COUNT:
+        yield (
+            f"held-out table: members hold its rows, and can leave out at most "
+            f"{MAX_FILTER_ROW_COUNT:,} of its {row_count:,} report rows; set has_member_rows = true"
+        )
 
 
 def _check_accumulated_loss(

@@ -100,6 +100,7 @@ class ModelState(msgspec.Struct):
 
     promoted_version: int = 0  # 0 until a version is promoted.
     promotion_index: int = 0  # The log index of the newest promotion.
+    anchor_version: int | None = None  # The promoted version's `Promotion.anchor_version`.
     manual_promotions: list[ManualPromotion] = []
     # Each member's newest declaration in a finished job, unless it was empty or was revoked.
     usual_row_counts: dict[int, tuple[int, int]] = {}
@@ -163,6 +164,7 @@ class ModelState(msgspec.Struct):
                 retrain and (not retrain.promotion or retrain.promotion.outcome == "not promoted")
             ),
             sum(pair[0] for pair in ceilings if pair),
+            self.anchor_version,
         )
 
     def is_newest_job_loadable(self) -> bool:
@@ -262,6 +264,7 @@ class ModelState(msgspec.Struct):
         is_retry = any(item.attempt_id == promotion.attempt_id for item in self.manual_promotions)
         if not is_retry or record.format_version < 3:
             self.promoted_version, self.promotion_index = promotion.version, self.applied_index
+            self.anchor_version = None
             self.manual_promotions.append(replace(promotion, log_index=self.applied_index))
 
     def _create_job(self, record: JobDescription) -> Job:
@@ -348,6 +351,7 @@ class ModelState(msgspec.Struct):
         self._end_job(state="finished", promotion=promotion)
         if promotion and promotion.is_promoted:
             self.promoted_version, self.promotion_index = record.version, self.applied_index
+            self.anchor_version = promotion.anchor_version
         for member_index, update in self.accepted.items():
             is_revoked = self.roster[member_index].name in self.jobs[-1].revoked_members
             if update.job_id == record.job_id and any(update.row_counts) and not is_revoked:
