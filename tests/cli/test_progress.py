@@ -54,3 +54,14 @@ def test_each_screening_finding_is_printed_with_its_reason_and_versions():
         "west was clipped in version 3: large",
         "west was excluded in 5 versions from 4 to 9: opposed",
     ]
+
+
+def test_exclusion_without_a_finding_is_printed():
+    member = SimpleNamespace(
+        name="west",
+        status="excluded",
+        detail="had no weight",
+        data_findings=[],
+        screening_findings=[],
+    )
+    assert summarize_member_problems([member], "the report") == ["west had no weight"]

@@ -60,9 +60,11 @@ def _describe_problems(
 ) -> Iterator[tuple[str, str]]:
     """Yield the kind and the description of each reason for which a member needs attention."""
     for member in members:
+        # The line of such a finding replaces that of the status.
+        has_finding = any(item.action == member.status for item in member.screening_findings)
         if member.status == "declined":
             yield member.status, f"{member.name} cannot take part: {member.detail}"
-        elif member.detail and member.status != "excluded":
+        elif member.detail and not has_finding:
             yield member.status, f"{member.name} {member.detail}"
         for finding in member.screening_findings:
             first, last = finding.first_version, finding.last_version

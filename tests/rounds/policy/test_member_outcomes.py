@@ -1,6 +1,7 @@
 """A job that lacks rows or members fails, or names them in its report."""
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -243,6 +244,28 @@ def test_job_that_keeps_the_network_alone_discards_the_boosting_rounds(rule_coun
     assert [item.status for item in outcomes.list_outcomes(False)][4:] == ["participated", status]
     assert tracker.outcome.is_network_alone == ("alone" in tracker.outcome.description)
     assert tracker.outcome.is_network_alone == (not rule_count)
+
+
+def test_status_follows_the_weights_in_the_opened_sums():
+    system = System()
+    system.start_job(rounds=8)
+    finish_job(system, range(6))
+    generator, statuses = np.random.default_rng(0), set()
+    for _ in range(40):
+        has_weight = generator.random((8, 6)) < generator.random(6)
+        has_weight[:, 0], is_open = True, generator.random(8) < 0.7
+        is_open[0] = True
+        outcomes = MemberOutcomes(system.list_records(JobStarted)[0], start_version=0)
+        for record, row in zip(system.list_records(), has_weight & is_open[:, None], strict=True):
+            coefficients = (row / max(row.sum(), 1)).repeat(2).astype(np.float32).tobytes()
+            snapshot = replace(record.snapshot, coefficients=coefficients, validation=None)
+            outcomes.add_version(replace(record, snapshot=snapshot))
+        for item, column in zip(outcomes.list_outcomes(False), has_weight[is_open].T, strict=True):
+            assert not item.screening_findings
+            assert item.status == ("participated" if column[-1] else "excluded")
+            assert item.needs_attention == (not column[-1] or column.mean() < 1 / 2)
+            statuses.add((item.status, item.needs_attention))
+    assert len(statuses) == 3
 
 
 @pytest.mark.parametrize("jump_seconds", [-1e6, 1e6])

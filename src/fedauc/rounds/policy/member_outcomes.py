@@ -2,9 +2,11 @@
 
 from collections.abc import Container
 from dataclasses import dataclass, field
+from itertools import compress
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from fedauc.protocol.data_report import DataFinding, DataReport
 from fedauc.protocol.job_report import MemberOutcome, MemberStatus, ScreeningFinding
@@ -34,6 +36,9 @@ class _MemberHistory:
     network_update_count: int = 0  # `kept_update_count` at the end of the network stage.
     last_version: int = 0  # The newest version with an update of this member.
     exclusion_version: int = 0  # The newest version at the time of its newest exclusion.
+    opened_update_count: int = 0  # Those of the rounds that opened one of the member's classes.
+    weightless_update_count: int = 0  # Of those, the ones without any weight in the sum.
+    weightless_since_version: int = 0  # The first of the newest run of those, or 0 after its end.
     findings: dict[str, ScreeningFinding] = field(default_factory=dict)  # By action.
 
     @property
@@ -94,7 +99,7 @@ class MemberOutcomes:
         if selected_version == 0:  # The job's initial weights.
             self._kept_version = self._first_version - 1
         coefficients = np.frombuffer(snapshot.coefficients, np.float32).reshape(-1, 2)
-        self._weight_sums[[update.member_index for update in record.updates]] += coefficients
+        self._add_weights(record, coefficients)
         self._add_findings(record, version)
 
     def add_repetition(self, record: RoundRepeated) -> None:
@@ -104,6 +109,18 @@ class MemberOutcomes:
             member.has_connected, member.decline_reason = True, None
             member.has_discarded_update = True
         self._add_findings(record.attempt, record.attempt.version - 1)
+
+    def _add_weights(self, record: VersionRecord, coefficients: NDArray[np.float32]) -> None:
+        """Screening can remove a weight without a finding. A closed class has no weights at all."""
+        self._weight_sums[[update.member_index for update in record.updates]] += coefficients
+        is_open = [column.any() for column in coefficients.T]
+        for update, weights in zip(record.updates, coefficients.tolist(), strict=True):
+            if any(compress(update.row_counts, is_open)):
+                member, has_weight = self._members[update.member_index], any(weights)
+                member.opened_update_count += 1
+                member.weightless_update_count += not has_weight
+                first_version = member.weightless_since_version or record.version
+                member.weightless_since_version = 0 if has_weight else first_version
 
     def _add_findings(self, record: VersionRecord, newest_version: int) -> None:
         version = record.version
@@ -167,6 +184,8 @@ class MemberOutcomes:
                 "excluded",
                 f"was excluded in version {exclusion.first_version}: {exclusion.reason}",
             )
+        if version := member.weightless_since_version:
+            return "excluded", f"had no weight in the sums from version {version} on"
         is_overdue = member.name in (self._overdue_members or ())
         if not member.update_count:
             has_ended = self._is_finished or self._overdue_members is not None
@@ -196,7 +215,9 @@ class MemberOutcomes:
                 "kept because the later ones were worse on the validation rows"
             )
         if member.last_version >= self._last_waiting_version:
-            return "participated", ""
+            count, total = member.weightless_update_count, member.opened_update_count
+            detail = f"had no weight in {count:,} of its {total:,} sums"
+            return "participated", detail if 2 * count > total else ""
         if member.last_version == self._first_version:
             return "too_slow", "was too slow or disconnected in every waiting round but the first"
         return "stopped", f"was too slow or disconnected after version {member.last_version}"

@@ -17,7 +17,7 @@ function describeScreeningFinding(finding) {
 
 function createMemberRow(member) {
   const findings = [
-    member.status !== "excluded" && member.detail,
+    !member.screening_findings.some(({ action }) => action === member.status) && member.detail,
     ...member.data_findings.filter(({ text }) => !member.detail.includes(text))
       .map(({ text, is_steady: isSteady }) => `Data${isSteady ? ", as in earlier jobs" : ""}: ${text}`),
     ...member.screening_findings.map(describeScreeningFinding),
