@@ -1,0 +1,72 @@
+"""A PyTorch module has the same scores in every batch and in ONNX, or is refused."""
+
+from contextlib import suppress
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from fedauc.api import FedaucError, export_onnx, predict_table
+from tests.client import torch_network
+from tests.client.support import create_basis_model, run_onnx_outputs
+from tests.client.torch_network import MODULE, SPEC, TABLE
+
+
+class RowAttentionNetwork(nn.Module):
+    """With the default `batch_first=False`, the encoder attends across rows."""
+
+    def __init__(self, input_width):
+        super().__init__()
+        self.input, self.output = nn.Linear(input_width, 8), nn.Linear(8, 1)
+        self.encoder = nn.TransformerEncoderLayer(4, 2, 8)
+
+    def forward(self, rows):
+        return self.output(self.encoder(self.input(rows).view(-1, 2, 4)).flatten(1))
+
+
+class ListedParameterNetwork(nn.Module):
+    def __init__(self, input_width):
+        super().__init__()
+        self.gate, self.output = nn.Parameter(torch.ones(input_width)), nn.Linear(input_width, 1)
+        self.gates = [self.gate]
+
+    def forward(self, rows):
+        return self.output(rows * self.gates[0])
+
+
+def create_shared_layer_network(input_width):
+    layer = nn.Linear(4, 4)
+    return nn.Sequential(nn.Linear(input_width, 4), layer, nn.Tanh(), layer, nn.Linear(4, 1))
+
+
+def assert_onnx_equals_predict(directory):
+    model, path = create_basis_model(SPEC, module=MODULE), directory / "model.onnx"
+    export_onnx(model, path, [MODULE])
+    expected = predict_table(model, TABLE, [MODULE])
+    np.testing.assert_allclose(run_onnx_outputs(path, TABLE)["score"], expected, atol=1e-5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe compares two batches")
+def test_module_whose_scores_depend_on_other_rows_is_refused(monkeypatch):
+    monkeypatch.setattr(torch_network, "create_network", RowAttentionNetwork)
+    with suppress(FedaucError):
+        model = create_basis_model(SPEC, module=MODULE)
+        actual = predict_table(model, TABLE[:3], [MODULE])
+        np.testing.assert_allclose(actual, predict_table(model, TABLE, [MODULE])[:3], atol=1e-5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="export modifies the verified module")
+def test_graph_of_a_module_with_a_listed_parameter_is_exact_or_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(torch_network, "create_network", ListedParameterNetwork)
+    with suppress(FedaucError):
+        assert_onnx_equals_predict(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="scoring replaces the parameters")
+def test_module_with_a_shared_layer_is_exported(tmp_path, monkeypatch):
+    monkeypatch.setattr(torch_network, "create_network", create_shared_layer_network)
+    try:
+        assert_onnx_equals_predict(tmp_path)
+    except FedaucError as error:
+        raise AssertionError(f"the export was refused: {error}") from error

@@ -1,0 +1,77 @@
+"""With `has_member_rows`, a member trains on exactly the unreserved days, or refuses its file."""
+
+from contextlib import suppress
+from datetime import UTC
+from zoneinfo import ZoneInfo
+
+import numpy as np
+import pytest
+
+from fedauc.data.errors import DataError
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.holdout.reading import read_holdout
+from fedauc.data.partitions.loading import load_member_rows
+from testing.card_tables import ID_COLUMN
+from testing.split_tables import create_window, read_table, set_column, write_table
+
+SETTINGS = {"id_column": ID_COLUMN, "has_member_rows": True, "reference_fraction": 0.75}
+HOLDOUT_TABLE, MEMBER_TABLE = create_window(100, 20), create_window(0, 20)
+
+
+def count_trained_rows(source, spec):
+    return load_member_rows(source, spec, "label", (10**5, 10**5), 0).row_counts
+
+
+def format_times(table, pattern, zone=UTC):
+    times = (time.replace(tzinfo=UTC).astimezone(zone) for time in table["event_time"].to_pylist())
+    texts = [time.strftime(pattern).format(offset=time.isoformat()[-6:]) for time in times]
+    return set_column(table, "event_time", texts)
+
+
+def assert_equal_counts_or_refusal(directory, spec, table):
+    expected = count_trained_rows(write_table(directory / "typed.parquet", MEMBER_TABLE), spec)
+    with suppress(DataError):
+        assert count_trained_rows(write_table(directory / "text.parquet", table), spec) == expected
+
+
+def write_daily_files(directory, table, name, delay_days=0):
+    days = table["event_time"].to_numpy().astype("M8[D]") + delay_days
+    for day in np.unique(days):
+        (directory / f"date={day}").mkdir(parents=True, exist_ok=True)
+        write_table(directory / f"date={day}" / name, table.filter(days == day))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory's date is the key")
+def test_chargeback_in_a_later_directory_has_the_day_of_its_transaction(tmp_path):
+    write_daily_files(tmp_path / "holdout", HOLDOUT_TABLE, "rows.parquet")
+    spec = read_holdout(tmp_path / "holdout", "label", FeatureSettings(), **SETTINGS).spec
+    transactions = set_column(MEMBER_TABLE, "label", np.zeros(len(MEMBER_TABLE), np.bool_))
+    chargebacks = MEMBER_TABLE.filter(MEMBER_TABLE["label"])
+    for name, delay_days in ("prompt", 0), ("late", 1):
+        write_daily_files(tmp_path / name, transactions, "rows.parquet")
+        write_daily_files(tmp_path / name, chargebacks, "chargebacks.parquet", delay_days)
+    expected = count_trained_rows(tmp_path / "prompt", spec)
+    assert count_trained_rows(tmp_path / "late", spec) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a final offset is parsed")
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        "%Y-%m-%dT%H:%M:%S{offset}[America/New_York]",
+        "%Y-%m-%d %H:%M:%S.000 America/New_York",
+        "%Y-%m-%d %H:%M:%S %z %Z",
+        "%d-%b-%y %I.%M.%S.000000 %p {offset}",
+    ],
+    ids=["java", "trino", "go", "oracle"],
+)
+def test_timestamp_with_a_zone_has_its_day_in_utc(tmp_path, pattern):
+    spec = read_table(tmp_path, HOLDOUT_TABLE, **SETTINGS).spec
+    table = format_times(MEMBER_TABLE, pattern, ZoneInfo("America/New_York"))
+    assert_equal_counts_or_refusal(tmp_path, spec, table)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="members use the table's date_order")
+def test_member_with_the_other_date_order_loses_no_row(tmp_path):
+    spec = read_table(tmp_path, format_times(HOLDOUT_TABLE, "%d/%m/%Y"), **SETTINGS).spec
+    assert_equal_counts_or_refusal(tmp_path, spec, format_times(MEMBER_TABLE, "%m/%d/%y"))
