@@ -128,7 +128,9 @@ MUTATIONS = {
         "engine.compute_metrics, shard_scores[:1],",
     ),
     "evaluation-of-trained-rows": Mutation(
-        "evaluation", "return _merge_rows(list(map(_read_file, paths)))", "return _merge_rows([])"
+        "evaluation",
+        "return TrainedRowFilter(spec, rows, required)",
+        "return TrainedRowFilter(spec, TrainedRows(set()), required)",
     ),
     "erasure-keeps-bytes": Mutation(
         "erasure", "if not _punch_hole(descriptor, start_offset, length):", "if False:"
