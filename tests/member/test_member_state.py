@@ -7,6 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
+from itertools import groupby
 from types import SimpleNamespace
 
 import numpy as np
@@ -146,6 +147,7 @@ async def test_failed_writes_are_retried(member):
             await wait_until_async(lambda: member.reports and member.reports[-1].findings)
         await assert_condition_is_reached(lambda: member.read_state() == ("label", 1))
         await assert_condition_is_reached(lambda: read_events(member.config.directory))
+        await assert_condition_is_reached(lambda: [*member.config.directory.glob("trained/0*")])
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -174,6 +176,16 @@ def test_update_is_recorded_before_it_is_sent(member):
     member.send_message = lambda *_: recorded_events.extend(read_events(member.config.directory))
     member._send_and_record(0, Update(1, 0, b"payload"))
     assert [event["event"] for event in recorded_events] == ["update"]
+
+
+def test_record_is_synced_before_its_message_is_sent(member, monkeypatch):
+    events, directory = [], member.config.directory
+    monkeypatch.setattr("os.fdatasync", lambda _: events.append(len(read_events(directory))))
+    monkeypatch.setattr("os.fsync", lambda _: events.append("directory"))
+    member.send_message = lambda *_: events.append("sent")
+    for version in range(2):
+        member._send_and_record(0, Update(1, version, b"payload"))
+    assert [key for key, _ in groupby(events)] == [1, "directory", "sent", 2, "sent"]
 
 
 @pytest.mark.parametrize(("accepted", "status"), [(b"first", "accepted"), (b"other", "conflict")])

@@ -191,7 +191,8 @@ class DataLoader:
                 rows, counts, result = self._select_rows(
                     files, check_entries, spec, row_limits, seed
                 )
-                partitions = [entry.partition for entry in self._cache.entries.values()]
+                entries, unreadable = self._cache.entries.items(), self._cache.errors
+                partitions = [entry.partition for name, entry in entries if name not in unreadable]
             finally:
                 if self._config.cache == "off":
                     self._cache.clear_entries()
@@ -215,7 +216,7 @@ class DataLoader:
         return CheckedRows(
             *(rows, counts, job, findings, columns, consent.pin_job(label, spec)),
             *(history, result.has_new_data, consent, revisions),
-            describe_trained_rows(partitions, rows, spec),
+            describe_trained_rows(partitions, spec),
             matches,
         )
 
@@ -269,6 +270,12 @@ class DataLoader:
         """Return text for the coordinator. It names no file but the configured source."""
         return escape_text(error.summary if error.path == self.source else error.anonymous_summary)
 
+    def describe_unreadable_files(self, errors: list[DataError], file_count: int) -> LocalFinding:
+        text = f"partitions left out as unreadable: {len(errors)} of {file_count}; the first: "
+        text = (text + self.summarize_error(errors[0]))[:MAX_FINDING_LENGTH]
+        message = DataFinding(kind="unreadable", text=text, is_fault=True)
+        return LocalFinding(message, str(errors[0]))
+
     def _select_rows(
         self,
         files: SourceFiles,
@@ -308,11 +315,8 @@ class DataLoader:
     ) -> list[LocalFinding]:
         earlier_jobs, findings = history.jobs, []
         if errors:
-            total = len(files.files) + len(files.errors)
-            text = f"partitions left out as unreadable: {len(errors)} of {total}; the first: "
-            text = (text + self.summarize_error(errors[0]))[:MAX_FINDING_LENGTH]
-            message = DataFinding(kind="unreadable", text=text, is_fault=True)
-            findings.append(LocalFinding(message, str(errors[0])))
+            file_count = len(files.files) + len(files.errors)
+            findings.append(self.describe_unreadable_files(errors, file_count))
         if count := len(files.skipped_paths):
             is_steady = bool(earlier_jobs) and count <= earlier_jobs[-1].skipped_file_count
             text = f"files skipped for their format or subdirectory: {count}"

@@ -32,7 +32,7 @@ from fedauc.member.data_loader import DataLoader
 from fedauc.member.row_keys import hash_sampled_ids
 from fedauc.member.row_store import IdentifiedRows, RowStore
 from fedauc.member.trained_rows import TrainedRowFilter, TrainedRowNotes
-from fedauc.protocol.data_report import MAX_FINDING_LENGTH, DataFinding
+from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.promoted_model import decode_stored_model
 from fedauc.training.contract.interface import MemberPlan
 from fedauc.wire import decode_strictly
@@ -93,12 +93,7 @@ def count_untrained_rows(
         raise errors[0]
     if load_consent(config.state_directory) != reader.consent:
         raise ConsentError(f"{CONSENT_FILE} changed while the files were read")
-    findings = []
-    if errors:
-        text = f"partitions left out as unreadable: {len(errors)} of {file_count}; the first: "
-        text = (text + loader.summarize_error(errors[0]))[:MAX_FINDING_LENGTH]
-        message = DataFinding(kind="unreadable", text=text, is_fault=True)
-        findings.append(LocalFinding(message, str(errors[0])))
+    findings = [loader.describe_unreadable_files(errors, file_count)] if errors else []
     if count := reader.ambiguous_row_count:
         text = f"rows left out because they have no ID, and may have trained: {count:,}"
         findings.append(LocalFinding(DataFinding(kind="copies", text=text)))

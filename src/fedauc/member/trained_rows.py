@@ -118,9 +118,7 @@ class TrainedRowFilter:
         return has_noted_id, is_ambiguous & ~has_noted_id
 
 
-def describe_trained_rows(
-    partitions: Sequence[Partition], _: object, spec: FeatureSpec
-) -> TrainedRows:
+def describe_trained_rows(partitions: Sequence[Partition], spec: FeatureSpec) -> TrainedRows:
     """`partitions` include those that the data checks left out, which no evaluation may count."""
     key = create_row_key(spec)
     unhashed = [item for item in partitions if _value_hashes.get(item, [None])[0] != key]
