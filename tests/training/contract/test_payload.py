@@ -1,5 +1,6 @@
 """The payloads that leave a member: their encoding, limits and rounding."""
 
+import struct
 from dataclasses import replace
 
 import numpy as np
@@ -35,6 +36,15 @@ def test_update_survives_encoding(update):
     assert (decoded.row_counts, decoded.batch_sizes) == (update.row_counts, update.batch_sizes)
     np.testing.assert_array_equal(decoded.gradients, update.gradients)
     np.testing.assert_equal(decoded.score_codes, update.score_codes)
+
+
+@pytest.mark.parametrize("row_count", [2**32 - 1, 2**32, 10**12])
+def test_update_of_any_row_count_within_the_ceilings_is_encoded(row_count):
+    try:
+        data = encode_update(replace(UPDATE, row_counts=(9, row_count)))
+    except struct.error as error:
+        raise AssertionError(error) from error
+    assert decode_update(data, 3).row_counts == (9, 2**32 - 1)
 
 
 @pytest.mark.parametrize(

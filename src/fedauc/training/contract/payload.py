@@ -12,6 +12,9 @@ from fedauc.masking.codec import UpdateCodec
 
 MAX_BATCH_ROWS = 16_384  # Per member and class.
 MAX_GRADIENT_VALUE = 65536.0
+MAX_DECLARED_ROW_COUNT = (
+    2**32 - 1
+)  # A member with more rows of a class has the weight of this many.
 HEADER = struct.Struct("<I2I2H2H")  # Format version, row counts, batch sizes, score counts.
 
 
@@ -30,7 +33,8 @@ class LocalUpdate:
 
     def encode_header(self, format_version: int) -> bytes:
         score_counts = map(len, self.score_codes)
-        return HEADER.pack(format_version, *self.row_counts, *self.batch_sizes, *score_counts)
+        row_counts = (min(count, MAX_DECLARED_ROW_COUNT) for count in self.row_counts)
+        return HEADER.pack(format_version, *row_counts, *self.batch_sizes, *score_counts)
 
     def encode_gradients(self, codec: UpdateCodec, rounding_seed: int) -> NDArray[np.int32]:
         """Return [2, encoded_length]: the integers to mask. Raises `MalformedUpdateError`."""
