@@ -4,6 +4,7 @@ import copy
 
 import pytest
 
+from fedauc.coordinator.monitoring.health import find_slowest_job
 from fedauc.pki.identity import Enrollment, Identity
 from fedauc.protocol.member_messages import GetSchema, Leadership, Notice, Schema, Subscribe
 from fedauc.protocol.operator_messages import AnnounceJob
@@ -219,6 +220,14 @@ def test_job_is_not_promoted_over_a_version_that_it_was_not_compared_with(system
     finish_jobs(system, system.members)
     assert system.coordinator.get_model().state.promoted_version == 2
     assert "version 2 was promoted while the job was queued" in get_job(system, 2).promotion.reason
+
+
+def test_progress_of_one_model_does_not_hide_the_stall_of_another(system):
+    system.start_job(rounds=4)
+    system.start_job(rounds=4, model_name="mule")
+    for _ in range(3):
+        run_round(system, system.members)
+        assert find_slowest_job(system.coordinator.state) == (2, 0)
 
 
 def test_queued_job_that_cannot_start_fails_alone(system):

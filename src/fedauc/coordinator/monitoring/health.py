@@ -9,7 +9,7 @@ that peer has the quorums of more running jobs than this replica. So members tha
 need cannot cause a handover, and the peer can never be unreachable by the same comparison.
 
 A connected member may send no update, so a quorum of connections can fail to commit. A replica is
-therefore also unreachable if the job has long had no version, and a peer hears all of its members
+therefore also unreachable if some job has long had no version, and a peer hears all of its members
 and more. Hostile members can provoke that during a long round, so each election doubles the wait.
 """
 
@@ -22,6 +22,8 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+
+from fedauc.rounds.state.replicated_state import ClusterState
 
 # Intervals are counted, not timed, so that a paused replica draws no conclusion when it resumes.
 REPORT_LIFETIME_INTERVALS = 6
@@ -88,7 +90,7 @@ class Health:
         return self._reason if self._unreachable_intervals >= UNREACHABLE_INTERVALS else ""
 
     def record_progress(self, job_id: int, version: int, term: int) -> None:
-        """Take the newest job's ID, the count of all models' versions and the current term."""
+        """Take the result of `find_slowest_job`, and the current term."""
         is_stalled = self._idle_intervals >= self._stalled_intervals
         if job_id != self._job_id:
             self._stalled_intervals = STALLED_INTERVALS
@@ -146,6 +148,13 @@ class Health:
         if is_stalled and not own_bits & ~peer_bits:
             return "members that the stalled job may need"
         return ""
+
+
+def find_slowest_job(state: ClusterState) -> tuple[int, int]:
+    """Return the ID and version of the running job that has waited longest for one, or zeros."""
+    models = (model for model in state.models.values() if model.get_running_job())
+    model = min(models, key=lambda item: item.job_state.snapshot_index, default=None)
+    return (model.jobs[-1].job_id, model.version) if model else (0, 0)
 
 
 def pack_bits(indexes: Iterable[int]) -> int:

@@ -313,7 +313,7 @@ class Coordinator:
         ):
             self.serving_term = self._elected_term
             for model in self._models.values():
-                model.feed.start_term()
+                model.start_term()
         if self.serving_term:
             for record in self.admission.pop_records():
                 self.propose_record(record)

@@ -52,6 +52,8 @@ MIN_TIMER_SECONDS = 0.01  # The two clocks round differently.
 # and in any case.
 TRIAL_YIELD_SECONDS, MAX_TRIAL_ROUND_SECONDS = 10.0, 120.0
 TRIAL_CHECK_SECONDS = 1.0
+# An outage is no fault of a job, so a new leader first gives it this long to commit a version.
+RESUMPTION_SECONDS = 600.0
 
 AbortState = Literal["failed", "cancelled"]
 
@@ -88,6 +90,7 @@ class ModelRuntime:
         self._reports = ReportCollector(0)
         # When the job's start or newest version was applied. None if it predates this process.
         self._advance_time: float | None = None
+        self._term_start_time = -math.inf
         self._barrier_index = 0  # Rounds wait until this index is applied.
         self._leader: EpochLeader | None = None
         self._start: QueuedStart | None = None
@@ -160,6 +163,10 @@ class ModelRuntime:
             elif self._leader and isinstance(message, RoleResult):
                 with self._fail_job_on_error(self._epochs.job_id):
                     self._leader.handle_role_result(message)
+
+    def start_term(self) -> None:
+        self._term_start_time = self._environment.get_monotonic_time()
+        self.feed.start_term()
 
     def end_term(self) -> None:
         self._abort, self._refinement, self._deadline = None, None, math.inf
@@ -306,14 +313,27 @@ class ModelRuntime:
             open_seconds = self._environment.get_wall_time() - job.advanced_at
         else:
             open_seconds = now - self._advance_time
-        if open_seconds >= job.round_deadline_seconds:
+        term_seconds, limit_seconds = now - self._term_start_time, job.round_deadline_seconds
+        remaining_seconds = max(
+            limit_seconds - open_seconds, min(limit_seconds, RESUMPTION_SECONDS) - term_seconds
+        )
+        self._deadline = self._get_reports().deadline
+        if self._has_proposed_result(job):
+            return  # Only its commit is late, as in an outage of the archive.
+        if remaining_seconds <= 0:
             raise TrainingError(describe_missed_deadline(self.get_job_status(job)))
-        round_deadline = now + max(job.round_deadline_seconds - open_seconds, MIN_TIMER_SECONDS)
-        self._deadline = min(self._get_reports().deadline, round_deadline)
+        self._deadline = min(self._deadline, now + max(remaining_seconds, MIN_TIMER_SECONDS))
         if job.is_trial and (next_job := self.state.get_next_job()) and not next_job.is_trial:
             self._deadline = min(self._deadline, now + TRIAL_CHECK_SECONDS)
-            if open_seconds >= TRIAL_YIELD_SECONDS:
+            if min(open_seconds, term_seconds) >= TRIAL_YIELD_SECONDS:
                 self._yield_trial(job, next_job, open_seconds)
+
+    def _has_proposed_result(self, job: Job) -> bool:
+        return any(
+            isinstance(record, VersionCommitted | EvaluationCommitted)
+            and record.job_id == job.job_id
+            for record in self._proposer.list_proposals()
+        )
 
     def _yield_trial(self, trial: Job, next_job: Job, open_seconds: float) -> None:
         has_quorum = not self.get_job_status(trial).waiting_reason.startswith("no quorum")
