@@ -2,6 +2,7 @@
 
 from fedauc.errors import FedaucError
 
+UNKNOWN_CALL_MESSAGE = "the replica does not hold that call"  # The answer to a `RepeatCall`.
 REVOKED_OPERATOR_MESSAGE = "this operator certificate is revoked"
 
 
@@ -11,6 +12,10 @@ class RequestError(FedaucError):
 
 class StaleRequestError(RequestError):
     """The state has changed since the `read_index` of a `ConditionalRequest`."""
+
+    call_id = 0  # The client sets it.
+
+    call_id = 0  # The client sets it.
 
 
 class UnavailableError(FedaucError):

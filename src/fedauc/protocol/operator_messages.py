@@ -265,6 +265,11 @@ class EnrollmentResult(msgspec.Struct, frozen=True):
     revoked_names: list[str]  # Of the request's enrollments.
 
 
+class SeenVersions(msgspec.Struct, frozen=True):
+    history_id: str
+    versions: dict[str, int]  # By model name.
+
+
 class Request(msgspec.Struct, tag=True, frozen=True):
     pass
 
@@ -277,6 +282,12 @@ class ConditionalRequest(Request, frozen=True, kw_only=True):
     """
 
     read_index: int = sys.maxsize  # `ClusterConnection` sets it, from `GetAppliedIndex`.
+
+
+class RepeatCall(ConditionalRequest, frozen=True):
+    """Stands for the connection's last stale request, whose upload may outlast every change."""
+
+    call_id: int
 
 
 class GetAppliedIndex(Request, frozen=True):
@@ -292,6 +303,7 @@ class Enroll(ConditionalRequest, frozen=True):
 
     enrollments: Annotated[list[Enrollment], msgspec.Meta(max_length=MAX_MEMBER_COUNT)]
     superseded_serials: dict[str, set[int]] = {}  # Of each member's earlier certificates.
+    seen_versions: SeenVersions | None = None  # An operator's stop a cluster that lacks them.
 
 
 class Revoke(Request, frozen=True):
@@ -365,7 +377,7 @@ class AnnounceJob(Request, frozen=True):
 
 
 class SubmitJob(ConditionalRequest, frozen=True):
-    """Returns `Submission`. `rounds.submission.find_submitted_job` recognizes a repetition."""
+    """Returns `Submission`. `find_submitted_job` recognizes a repetition."""
 
     request_id: Name
     spec: JobSpec
@@ -438,6 +450,8 @@ class ListJobs(Request, frozen=True):
     """Returns `list[Job]`, by job ID."""
 
     model_name: str | None = None  # None selects all models.
+    after_job_id: int | None = None  # Selects one page, which is empty at the end.
+    request_id: str | None = None  # Selects the job that holds this ID, if there is one.
 
 
 class GetProgress(Request, frozen=True):
@@ -484,6 +498,7 @@ class ListAuditEvents(Request, frozen=True):
     """Returns `list[AuditEvent]`, in the order of the log."""
 
     since: float | None = None  # Unix time. It omits the events without a time.
+    after_log_index: int | None = None  # Selects one page, which is empty at the end.
 
 
 class EraseTables(ConditionalRequest, frozen=True):
@@ -511,6 +526,7 @@ class GetRecords(Request, frozen=True):
 OperatorRequest = (
     GetStatus
     | GetAppliedIndex
+    | RepeatCall
     | Enroll
     | Revoke
     | GetKeys

@@ -88,7 +88,9 @@ def get_directory(cluster, role):
 
 
 def test_each_request_type_has_its_permitted_roles_listed():
-    assert {type(request) for request, _ in PERMITTED_ROLES} == set(get_args(api.OperatorRequest))
+    # A `RepeatCall` becomes a request of its own connection, before the check of the role.
+    expected = set(get_args(api.OperatorRequest)) - {api.RepeatCall}
+    assert {type(request) for request, _ in PERMITTED_ROLES} == expected
 
 
 @pytest.mark.parametrize("role", sorted(EVERYONE))
@@ -119,6 +121,7 @@ def test_no_lesser_role_can_change_or_copy_a_replica(cluster, role):
         generation_messages.CheckArchive(b"", str(cluster.directory / "archive"), True),
         generation_messages.PrepareGeneration(b"", None, "", []),
         generation_messages.ProposeGeneration(b"", config.get_generation()),
+        generation_messages.RequireRevocations(b"", api.Revoke([1])),
         generation_messages.FetchEntries(b""),
     ]
     assert set(map(type, requests)) == set(get_args(generation_messages.GenerationRequest))

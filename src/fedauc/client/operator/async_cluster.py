@@ -63,7 +63,12 @@ class AsyncCluster:
 
     async def list_audit_events(self, since: datetime | None = None) -> list[AuditEvent]:
         timestamp = _get_timestamp(since) if since else None
-        return await self._call_leader(api.ListAuditEvents(timestamp), list[AuditEvent])
+        events: list[AuditEvent] = []
+        while page := await self._call_leader(
+            api.ListAuditEvents(timestamp, events[-1].log_index if events else 0), list[AuditEvent]
+        ):
+            events += page
+        return events
 
     async def erase_tables(self, before: datetime) -> api.Erasure:
         if (timestamp := _get_timestamp(before)) <= 0:
@@ -178,7 +183,12 @@ class AsyncCluster:
         return await self._call_leader(api.CancelJob(job_id, reason), api.Job)
 
     async def list_jobs(self, model_name: str | None = None) -> list[api.Job]:
-        return await self._call_leader(api.ListJobs(model_name), list[api.Job])
+        jobs: list[api.Job] = []
+        while page := await self._call_leader(
+            api.ListJobs(model_name, jobs[-1].job_id if jobs else 0), list[api.Job]
+        ):
+            jobs += page
+        return jobs
 
     async def list_models(self) -> list[api.ModelSummary]:
         return await self._call_leader(api.ListModels(), list[api.ModelSummary])
@@ -227,10 +237,10 @@ class AsyncCluster:
     async def _find_repeated_job(self, spec: JobSpec, request_id: str) -> api.Job | None:
         """This needs no model, because the job's table may not suit the one promoted since."""
         from fedauc.client.jobs.submission import check_repeated_request
-        from fedauc.rounds.leader.submission import SubmissionError, find_request_owner
+        from fedauc.rounds.leader.submission import SubmissionError
 
-        jobs = [job for job in await self.list_jobs() if job.model_name == spec.model_name]
-        if job := find_request_owner(request_id, jobs):
+        request = api.ListJobs(spec.model_name, request_id=request_id)
+        if job := next(iter(await self._call_leader(request, list[api.Job])), None):
             try:
                 await asyncio.to_thread(check_repeated_request, spec, job)
             except SubmissionError as error:

@@ -20,6 +20,7 @@ from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.operator_errors import (
     REVOKED_OPERATOR_MESSAGE,
+    UNKNOWN_CALL_MESSAGE,
     RequestError,
     StaleRequestError,
     UnavailableError,
@@ -82,15 +83,21 @@ class ClusterConnection:
         self, create_request: Callable[[], api.OperatorRequest], result_type: type[Result]
     ) -> Result:
         """Call `create_request` after each read of the index, so its inputs are at least as new."""
-        is_sent = False
+        is_sent, previous_request, stale_call_id = False, None, 0
         try:
             while True:
                 read_index = await self._send_to_leader(api.GetAppliedIndex(), int)
                 request = create_request()
                 assert isinstance(request, api.ConditionalRequest)
-                request, is_sent = msgspec.structs.replace(request, read_index=read_index), True
-                with suppress(StaleRequestError):
+                is_repeated = bool(stale_call_id) and request == previous_request
+                previous_request, is_sent = request, True
+                request = msgspec.structs.replace(
+                    api.RepeatCall(stale_call_id) if is_repeated else request, read_index=read_index
+                )
+                try:
                     return await self._send_to_leader(request, result_type)
+                except StaleRequestError as error:
+                    stale_call_id = 0 if str(error) == UNKNOWN_CALL_MESSAGE else error.call_id
         except FedaucError as error:
             if is_sent and is_outcome_unknown(error):
                 error.args = (
@@ -208,7 +215,10 @@ class ClusterConnection:
             if result_type is StoredModel:  # A part of a model would give wrong scores.
                 return decode_strictly(response.body, result_type)
             return msgspec.msgpack.decode(response.body, type=result_type)
-        raise _ERROR_TYPES[response.outcome](msgspec.msgpack.decode(response.body, type=str))
+        error = _ERROR_TYPES[response.outcome](msgspec.msgpack.decode(response.body, type=str))
+        if isinstance(error, StaleRequestError):
+            error.call_id = call_id
+        raise error
 
     async def fetch_status(self, replica_id: int) -> api.ReplicaStatus:
         return await self.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from bisect import bisect_right
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -13,16 +14,20 @@ from fedauc.coordinator.api.erasure import create_erasure_record
 from fedauc.coordinator.api.job_reports import JobReports
 from fedauc.coordinator.api.leader_log import LeaderLog, NotLeaderError, create_author
 from fedauc.coordinator.api.permissions import PermissionDeniedError, require_permission
+from fedauc.coordinator.api.stale_calls import StaleCalls
 from fedauc.coordinator.api.submissions import Submissions
 from fedauc.errors import FedaucError, describe_error
 from fedauc.pki.identity import Identity, validate_name
 from fedauc.protocol import operator_messages as api
+from fedauc.protocol.audit import AuditEvent
 from fedauc.protocol.operator_errors import (
     REVOKED_OPERATOR_MESSAGE,
     StaleRequestError,
     UnavailableError,
 )
+from fedauc.protocol.pages import take_page
 from fedauc.replication.contract.interface import EntryUnavailableError, ReplicatedLog
+from fedauc.rounds.leader.submission import find_request_owner
 from fedauc.rounds.replica.coordinator import Coordinator
 from fedauc.rounds.state.records import (
     CertificatesRevoked,
@@ -38,7 +43,6 @@ from fedauc.wire import list_unsupported_fields, require_no_names
 
 logger = logging.getLogger(__name__)
 
-MAX_RECORD_PAGE_BYTES = 4 << 20
 MAX_CONCURRENT_CALLS = 256
 # These only prepare a submission, which checks the state again.
 _PreparingRequest = api.AnnounceJob | api.PutChunk | api.PrepareJob | api.GetStagedJob
@@ -91,6 +95,7 @@ class OperatorApi:
         self.leader_log = LeaderLog(coordinator, log, schedule_advance)
         self._submissions = Submissions(coordinator, self.leader_log, engine)
         self._tasks: dict[asyncio.Task[None], tuple[Connection, type]] = {}  # The request's type.
+        self._stale_calls = StaleCalls()
 
     def handle_message(self, connection: Connection, data: bytes) -> None:
         call = _decode_call(data)
@@ -121,6 +126,8 @@ class OperatorApi:
         try:
             if isinstance(request, FedaucError):
                 raise request
+            if isinstance(request, api.RepeatCall):
+                request = self._stale_calls.pop_request(connection, request)
             identity = connection.identity
             if isinstance(request, api.GetStatus):
                 send_response("ok", self._get_status())
@@ -135,6 +142,7 @@ class OperatorApi:
         except (NotLeaderError, EntryUnavailableError, UnavailableError) as error:
             send_response("unavailable", str(error))
         except StaleRequestError as error:
+            self._stale_calls.add_call(connection, call_id, request)
             send_response("stale", str(error))
         except Exception as error:
             if isinstance(error, PermissionDeniedError):
@@ -195,7 +203,7 @@ class OperatorApi:
                 await self.leader_log.wait_until(lambda: state.get_job(job_id).has_ended)
                 return state.get_job(job_id)
             case api.ListJobs():
-                return state.list_jobs(request.model_name)
+                return self._list_jobs(request)
             case api.ListModels():
                 return state.summarize_models()
             case api.GetProgress():
@@ -210,9 +218,8 @@ class OperatorApi:
                 return state.get_model(request.model_name).promoted_version
             case api.PromoteVersion():
                 return await self._promote_version(request, operator)
-            case api.ListAuditEvents(since):
-                events = state.audit_events
-                return [e for e in events if since is None or (e.time and e.time >= since)]
+            case api.ListAuditEvents():
+                return self._list_audit_events(request)
             case api.EraseTables(before):
                 record = create_erasure_record(self._log, state, before)
                 await self.leader_log.commit_change(request, record, operator)
@@ -224,7 +231,8 @@ class OperatorApi:
             case api.GetErasure():
                 return state.erasure
             case api.GetRecords():
-                return self._read_records(request.first_index)
+                indexes = range(request.first_index, state.applied_index + 1)
+                return take_page(map(self._log.read_entry, indexes))
             case _:
                 return self.handlers[type(request)](request)
         return None
@@ -323,14 +331,27 @@ class OperatorApi:
             },
         )
 
-    def _read_records(self, first_index: int) -> list[bytes]:
-        entries, byte_count = [], 0
-        for index in range(first_index, self._state.applied_index + 1):
-            entries.append(self._log.read_entry(index))
-            byte_count += len(entries[-1])
-            if byte_count >= MAX_RECORD_PAGE_BYTES:
-                break
-        return entries
+    def _list_jobs(self, request: api.ListJobs) -> list[api.Job]:
+        state, name = self._state, request.model_name
+        if request.request_id is not None:
+            jobs = state.list_jobs(name) if name in (None, *state.models) else []
+            return list(filter(None, [find_request_owner(request.request_id, jobs)]))
+        if request.after_job_id is None:
+            return state.list_jobs(name)
+        names = state.models if name is None else [state.get_model(name).name]
+        job_ids = range(max(request.after_job_id, 0) + 1, state.next_job_id)
+        return take_page(
+            state.get_job(job_id)
+            for job_id in job_ids
+            if state.job_model_names[job_id - 1] in names
+        )
+
+    def _list_audit_events(self, request: api.ListAuditEvents) -> list[AuditEvent]:
+        since, index, events = request.since, request.after_log_index, self._state.audit_events
+        start = bisect_right(events, index or 0, key=lambda event: event.log_index)
+        later_events = map(events.__getitem__, range(start, len(events)))
+        selected = (e for e in later_events if since is None or (e.time and e.time >= since))
+        return list(selected) if index is None else take_page(selected)
 
     async def _admit_operator(self, operator: Identity) -> None:
         """Append the operator's key if it is new. Raise if an entry of the log refuses it."""
