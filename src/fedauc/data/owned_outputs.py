@@ -48,6 +48,10 @@ class OwnedOutputs:
         except (FileNotFoundError, msgspec.DecodeError):
             digests = {}
         paths = self._list_paths(self.directory)
+        # An earlier run may have had other `patterns`.
+        earlier_names = {name.partition("/")[0] for name in digests}
+        earlier_paths = {path for path in self.directory.glob("*") if path.name in earlier_names}
+        paths += [path for root in sorted(earlier_paths - set(paths)) for path in _walk_tree(root)]
         for path in filter(_is_file, paths):
             digest = digests.get(str(path.relative_to(self.directory)))
             if digest is None or digest != _compute_digest(path):

@@ -40,6 +40,33 @@ def test_file_that_a_user_wrote_after_synth_is_not_replaced(tmp_path, name):
     assert read_files(tmp_path) == expected
 
 
+def write_with_test_table(directory):
+    with writing.stage_directory(directory, writing.TEST_TABLE_NAME) as staging_directory:
+        writing._write_files(staging_directory, SETTINGS)
+        (staging_directory / writing.TEST_TABLE_NAME).write_text("rows")
+
+
+LAYOUTS = {
+    "plain": lambda directory: write_consortium(directory, SETTINGS),
+    "test table": write_with_test_table,
+    "one day": lambda directory: write_days(directory, replace(SETTINGS, preset="cards"), 1),
+    "two days": lambda directory: write_days(directory, replace(SETTINGS, preset="cards"), 2),
+}
+
+
+@pytest.mark.parametrize("last_name", LAYOUTS)
+@pytest.mark.parametrize("first_name", LAYOUTS)
+def test_run_leaves_nothing_of_an_earlier_layout(tmp_path, first_name, last_name):
+    listings = []
+    for directory_name, names in ("new", [last_name]), ("reused", [first_name, last_name]):
+        (directory := tmp_path / directory_name).mkdir()
+        (directory / "notes.txt").write_text("kept")
+        for name in names:
+            LAYOUTS[name](directory)
+        listings.append({path.relative_to(directory) for path in directory.rglob("*")})
+    assert listings[0] == listings[1]
+
+
 def test_users_file_in_a_later_day_keeps_the_earlier_days(tmp_path):
     settings = replace(SETTINGS, preset="cards")
     write_days(tmp_path, settings, 1)

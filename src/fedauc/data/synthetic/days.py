@@ -29,6 +29,8 @@ from fedauc.data.synthetic.writing import (
     MANIFEST_FORMAT_VERSION,
     MANIFEST_NAME,
     SyntheticSettings,
+    list_day_directories,
+    retire_directories,
     stage_directory,
     write_chunks,
 )
@@ -41,10 +43,10 @@ def write_days(directory: Path, settings: SyntheticSettings, day_count: int) -> 
     """Write the data directories day_01, day_02 and so on."""
     traffic = create_traffic(settings, day_count)
     with ExitStack() as stack, ThreadPoolExecutor(pa.cpu_count()) as executor:
-        day_directories = [
-            stack.enter_context(stage_directory(directory / f"day_{day:02d}"))
-            for day in range(1, day_count + 1)
-        ]
+        paths = [directory / f"day_{day:02d}" for day in range(1, day_count + 1)]
+        other_paths = [path for path in list_day_directories(directory) if path not in paths]
+        stack.enter_context(retire_directories([directory, *other_paths]))
+        day_directories = [stack.enter_context(stage_directory(path)) for path in paths]
         for day, day_directory in enumerate(day_directories, start=1):
             manifest = {
                 "format_version": MANIFEST_FORMAT_VERSION,

@@ -6,9 +6,9 @@ threads has no effect. The held-out table is a fresh sample of the members' pool
 
 import json
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import asdict, dataclass
 from itertools import chain
 from pathlib import Path
@@ -99,7 +99,7 @@ def stage_directory(data_directory: Path, *extra_names: str) -> Iterator[Path]:
     patterns = *_OUTPUT_PATTERNS, *extra_names
     outputs = OwnedOutputs(data_directory, _MARKER_NAME, patterns, "synth", DataError)
     staging_directory = data_directory / f"{_MARKER_NAME}.tmp"
-    with outputs.lock_directory():
+    with outputs.lock_directory(), retire_directories(list_day_directories(data_directory)):
         outputs.check_ownership()
         shutil.rmtree(staging_directory, ignore_errors=True)  # Left by a killed process.
         (staging_directory / "members").mkdir(parents=True)
@@ -111,6 +111,27 @@ def stage_directory(data_directory: Path, *extra_names: str) -> Iterator[Path]:
                 (staging_directory / name).rename(data_directory / name)
         finally:
             shutil.rmtree(staging_directory, ignore_errors=True)
+
+
+def list_day_directories(data_directory: Path) -> list[Path]:
+    return sorted(data_directory.glob("day_[0-9][0-9]"))
+
+
+@contextmanager
+def retire_directories(directories: Iterable[Path]) -> Iterator[None]:
+    """Delete the earlier output in `directories` if the block succeeds."""
+    marked = [directory for directory in directories if (directory / _MARKER_NAME).exists()]
+    earlier = [OwnedOutputs(item, _MARKER_NAME, (), "synth", DataError) for item in marked]
+    with ExitStack() as stack:
+        for outputs in earlier:
+            stack.enter_context(outputs.lock_directory())
+            outputs.check_ownership()
+        yield
+        for outputs in earlier:
+            outputs.delete_outputs()
+            (outputs.directory / _MARKER_NAME).unlink()
+            if not any(outputs.directory.iterdir()):
+                outputs.directory.rmdir()
 
 
 def _draw_holdout_rows(
