@@ -6,13 +6,19 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedauc.algorithms.scores import GRID
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
 from fedauc.training.boosting.protection import BoostingPlanner
 from fedauc.training.contract.interface import TrainingPlan
 from fedauc.training.leader.sum_planner import PlannerState
+from fedauc.trees.grower import plan_round, start_growth
+from fedauc.trees.missing_rows import StepMeans, record_biased_columns
+from fedauc.trees.rows import ScoredRows
+from fedauc.trees.splitting import OpenedSums
+from fedauc.trees.state import decode_state
 from testing.boosted_jobs import LOOKUP_INPUTS, create_settings
-from testing.boosting import draw_rule_rows
+from testing.boosting import RULE_FEATURES, draw_rule_rows
 from testing.in_process import Consortium, run_rounds
 
 NETWORK_ROUND_COUNT, DEPARTURE_VERSION, LAST_VERSION = 6, 11, 20
@@ -82,3 +88,22 @@ def test_sums_lack_the_rows_of_a_member_that_is_down_or_depleted(has_ceilings, k
     assert planner.lacks_rows()
     planner.participation.record_updates(np.arange(5), row_counts)
     assert not planner.lacks_rows()
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+@pytest.mark.parametrize("class_index", [0, 1])
+def test_cell_that_members_lack_in_one_class_is_biased_without_a_residual(class_index, is_missing):
+    """The step rows fill the cell, and the network has already balanced it."""
+    rows = draw_classes(0, (4000, 4000))
+    growth = start_growth(RULE_FEATURES[:1], rows, seed=0)
+    step_rows = [
+        ScoredRows(item, np.zeros(len(item), np.float32), is_training=True) for item in rows
+    ]
+    request = plan_round(growth.state, np.full((2, len(GRID)), 1 / len(GRID)), (4000, 4000))
+    step_shares = np.full((2, request.length), 1 / request.length)
+    step_shares[class_index, 0] *= 2.5 if is_missing else 1
+    masses = np.full(request.length, 4000 / request.length)
+    sums = OpenedSums(0 * masses, masses, np.zeros(1), total_mass=4000, ridge=5)
+    state = decode_state(growth.state)
+    record_biased_columns(state, request, sums, step_rows, StepMeans(step_shares, 0.55))
+    assert state.is_biased.tolist() == [is_missing]

@@ -16,7 +16,11 @@
      neither ceilings nor a declared row may hold any share.
   2. The five standard errors are measured from the class's own sum plus its noise. That the excess explains half of the deficit is now a separate
      condition, without a margin. All 60 runs (two classes, three selectors, seeds 1 to 10) then lost at most 0.0002.
+- **A first fix was incomplete:** on the first symptom's table, 2 of 12 jobs still had 207 and 380 conditions on the country, also with ceilings, although they lost
+  no AUC. The network had learned the country, and the step rows balanced its cell, so there was no deficit to explain. A cell is now also biased if the members
+  have under a quarter of the step rows' share of exactly one class, by five standard errors. None of 8 jobs, with those two, then had such a condition.
 - **Rejected, without a run:** testing in every round. Only a complete round clears a result, so drift between the table and the members could
   block a feature for the whole job.
 - **Cost:** none while all members are present with their rows.
-- **Tests:** `test_rules_do_not_learn_the_absence_of_a_member`, `test_sums_lack_the_rows_of_a_member_that_is_down_or_depleted`.
+- **Tests:** `test_rules_do_not_learn_the_absence_of_a_member`, `test_sums_lack_the_rows_of_a_member_that_is_down_or_depleted`,
+  `test_cell_that_members_lack_in_one_class_is_biased_without_a_residual`.

@@ -19,7 +19,7 @@ from fedauc.trees.columns import FOLD_COUNT, NO_INPUT, CategoryColumn, Column, F
 from fedauc.trees.ensemble import Ensemble
 from fedauc.trees.growth_rates import compute_growth_rates
 from fedauc.trees.leaf_values import compute_leaf_values
-from fedauc.trees.missing_rows import record_biased_columns, remove_biased_residuals
+from fedauc.trees.missing_rows import StepMeans, record_biased_columns, remove_biased_residuals
 from fedauc.trees.planning import create_request
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.rows import ScoredRows
@@ -112,7 +112,7 @@ def apply_sums(
     means: NDArray[np.floating],
     row_counts: tuple[float, float],
     noise_deviations: tuple[float, float] = (0, 0),
-    step_means: FloatArray | None = None,
+    step_means: StepMeans | None = None,
 ) -> Growth:
     """`means` is [2, request.length], over the members' rows and the leader's `step_rows`.
 

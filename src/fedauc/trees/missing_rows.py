@@ -1,6 +1,6 @@
 """Keeps rules from learning which members a sum lacks.
 
-Invariant: a feature gets no rule and no split while missing rows explain one of its residuals.
+Invariant: a feature gets no rule and no split while missing rows distort one of its cells.
 
 A column can identify a bank whose fraud rows an investigation unit holds. Without that bank, its
 cells have only fraud rows. A rule for them would raise the bank's coefficients, so screening would
@@ -9,8 +9,10 @@ See journal/decisions/absent-members-in-rules.md.
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.scores import interpolate_table
@@ -22,6 +24,16 @@ from fedauc.trees.state import GrowerState
 
 MIN_RESIDUAL_SHARE = 0.2  # Of a cell's mass. A smaller residual gives a rule a small value.
 MIN_CELL_ERRORS, MIN_STANDARD_ERRORS = 2.0, 5.0
+MAX_EMPTY_RATIO = 0.25  # Of the members' share in a cell to the step rows'.
+
+Array = NDArray[np.float64]
+
+
+class StepMeans(NamedTuple):
+    """The step rows' part of a round's means."""
+
+    values: FloatArray  # [2, request.length]: of the step rows alone.
+    member_share: float  # The weight of the members' rows in the round's means.
 
 
 def record_biased_columns(
@@ -29,12 +41,13 @@ def record_biased_columns(
     request: RoundRequest,
     sums: OpenedSums,
     step_rows: Sequence[ScoredRows],
-    step_means: FloatArray,
+    step: StepMeans,
 ) -> None:
     """Test the root's columns. The others keep the result of their last test.
 
-    In the cells where a class has a deficit, a biased column's step rows have significantly more
-    of that class than the sums, and the excess explains at least half of the deficit.
+    A biased column's step rows have significantly more of a class than the sums, either in the
+    cells where that explains half of the class's deficit, or in a cell where the members have
+    almost only the other class. The network may already have removed the deficit of such a cell.
     """
     segment_count = request.segment_counts[0]
     starts = request.cell_starts[: segment_count + 1].astype(np.intp)
@@ -42,23 +55,29 @@ def record_biased_columns(
     residuals, masses = sums.residuals[cells], sums.masses[cells].clip(0)
     variances = request.dispersion * masses + sums.noise_variances[len(request.proposed_values)]
     limits = np.maximum(MIN_RESIDUAL_SHARE * masses, MIN_CELL_ERRORS * np.sqrt(variances))
-    columns = request.segments.columns[:segment_count]
-    for class_index, sign in enumerate((-1, 1)):
-        deficits, step_sums = sign * residuals, step_means[class_index, cells]
-        max_sums = (masses - deficits / 2).clip(0) + np.sqrt(variances)
-        shares = [
-            step_sums * segment_count / max(step_sums.sum(), 1e-30),
-            max_sums / sums.total_mass,
-            masses / sums.total_mass,
-        ]
-        step_shares, max_shares, mean_shares = np.add.reduceat(
-            np.array(shares) * (deficits > limits), starts, axis=1
-        )
-        row_count = _count_effective_rows(request, step_rows[class_index], class_index)
-        # The square root of a count has a standard error of 1/2.
-        z_scores = 2 * np.sqrt(row_count) * (np.sqrt(step_shares) - np.sqrt(max_shares))
+    # The next six arrays are [2, cell_count], by class.
+    deficits, step_sums = np.outer([-1, 1], residuals), step.values[:, cells]
+    shares = (masses - deficits / 2).clip(0) / sums.total_mass
+    step_shares = step_sums * segment_count / step_sums.sum(axis=1, keepdims=True).clip(1e-30)
+    member_parts = shares - (1 - step.member_share) * step_shares
+    is_empty = member_parts < MAX_EMPTY_RATIO * step.member_share * step_shares
+    for class_index, rows in enumerate(step_rows):
+        row_count = _count_effective_rows(request, rows, class_index)
+        max_shares = shares[class_index] + np.sqrt(variances) / sums.total_mass
+        by_cell = np.array([step_shares[class_index], max_shares, masses / sums.total_mass])
+        is_one_sided = is_empty[class_index] & ~is_empty[1 - class_index]
+        is_one_sided &= _is_significant(by_cell[0], by_cell[1], row_count)
+        totals = np.add.reduceat(by_cell * (deficits[class_index] > limits), starts, axis=1)
         # The mean of both classes is the class's sum plus half of its deficit.
-        state.is_biased[columns] |= (z_scores > MIN_STANDARD_ERRORS) & (step_shares > mean_shares)
+        is_explained = _is_significant(totals[0], totals[1], row_count) & (totals[0] > totals[2])
+        is_biased = is_explained | np.logical_or.reduceat(is_one_sided, starts)
+        state.is_biased[request.segments.columns[:segment_count]] |= is_biased
+
+
+def _is_significant(step_shares: Array, max_shares: Array, row_count: float) -> NDArray[np.bool_]:
+    """The square root of a count has a standard error of 1/2."""
+    differences = np.sqrt(row_count * step_shares) - np.sqrt(row_count * max_shares)
+    return np.asarray(differences > MIN_STANDARD_ERRORS / 2)
 
 
 def remove_biased_residuals(state: GrowerState, request: RoundRequest, sums: OpenedSums) -> None:

@@ -42,6 +42,7 @@ from fedauc.training.leader.validation import MAX_SELECTED_RECALL_LOSS, REJECTED
 from fedauc.trees.ensemble import Ensemble, encode_ensemble
 from fedauc.trees.grower import apply_sums, plan_round, start_growth
 from fedauc.trees.loading import load_kernels
+from fedauc.trees.missing_rows import StepMeans
 from fedauc.trees.request import decode_request
 from fedauc.trees.selection import finish_ensemble
 from fedauc.trees.state import decode_state
@@ -165,7 +166,10 @@ class BoostingTrainer:
         if screened.has_both_classes:
             means = self._planner.compute_class_means(planned, screened.aggregate)
             problem = planned.prepared.problem
-            step_means = problem.step_means if self._planner.lacks_rows() else None
+            step_means = None
+            if self._planner.lacks_rows():
+                member_share = self._planner.weigh_sources(problem.broadcast.sum_noise)[0]
+                step_means = StepMeans(problem.step_means, member_share)
             growth = apply_sums(
                 state.growth, problem.request, problem.step_rows, *means, step_means
             )
