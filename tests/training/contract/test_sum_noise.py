@@ -134,6 +134,17 @@ def test_noise_deviation_is_that_of_the_products_with_drawn_noise(name):
         assert metric.compute_noise_deviation(vector) == pytest.approx(expected, rel=0.06)
 
 
+@pytest.mark.parametrize("name", MODELS)
+@pytest.mark.parametrize("damping", [0, 1e-9, 1e-6])
+def test_metric_of_dependent_inputs_is_invertible_with_any_damping(name, damping):
+    """The damping is a sampling rate, which `negative_batch_rows = 1` makes tiny."""
+    model, generator = MODELS[name], np.random.default_rng(0)
+    weights, rows = model.initialize_weights(0), draw_rows(generator, 2).repeat(500, axis=0)
+    jacobian = model.compute_jacobian(weights, rows)
+    factors = fit_metric_factors(model, jacobian, generator.random(1000, np.float32), damping)
+    assert np.isfinite(RowMetric(factors, 0).compute_row_norms(model, weights, rows)).all()
+
+
 def test_metric_of_a_narrow_matrix_is_about_as_large_as_one_gradient():
     model = create_model(ModelSettings(hidden_sizes=(8,)), 2000)
     rows = np.random.default_rng(0).standard_normal((64, 2000), np.float32)
