@@ -3,8 +3,15 @@ import copy
 import msgspec
 import pytest
 
-from fedauc.rounds.state.records import RecordError, compute_digest, decode_record, encode_record
+from fedauc.rounds.state.records import (
+    JobStarted,
+    RecordError,
+    compute_digest,
+    decode_record,
+    encode_record,
+)
 from fedauc.rounds.state.replicated_state import ClusterState, NotFoundError
+from fedauc.training.boosting.stages import count_boosting_rounds
 from tests.rounds.harness import System
 
 
@@ -58,6 +65,16 @@ def test_state_refuses_a_gap_in_the_versions(system):
         for entry in system.log.entries:
             if entry != skipped_entry:
                 state.apply_record(decode_record(entry), entry)
+
+
+@pytest.mark.parametrize("round_count", [None, 69, 70, 110])
+def test_job_of_format_3_gets_no_boosting_stage(system, round_count):
+    fields = msgspec.msgpack.decode(encode_record(system.list_records(JobStarted)[0]))
+    for settings in fields["spec"], fields["plan"]["settings"]:
+        del settings["boosting_rounds"]
+        settings["rounds"] = round_count
+    job = decode_record(msgspec.msgpack.encode(fields | {"format_version": 3}))
+    assert count_boosting_rounds(job.spec) == count_boosting_rounds(job.plan.settings) == 0
 
 
 def test_newer_record_format_is_refused():

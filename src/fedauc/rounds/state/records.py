@@ -30,6 +30,7 @@ from fedauc.training.contract.interface import Snapshot, TrainingPlan
 
 RECORD_FORMAT_VERSION = 4
 FIRST_NATIVE_FORMAT_VERSION = 3  # Later formats only add fields, so the same structs decode them.
+FIRST_BOOSTING_FORMAT_VERSION = 4
 GENESIS_DIGEST = bytes(32)
 _FORMAT_1_PROMOTION = Promotion(True, "fedauc 0.1.0 exported the newest finished job")
 
@@ -276,9 +277,21 @@ def decode_record(entry: bytes) -> DecodedRecord | None:
                 return _upgrade_job(entry, format_version)
             if envelope.type == "VersionCommitted":
                 return _upgrade_version(entry, format_version)
-        return _decoder.decode(entry)
+        record: DecodedRecord = _decoder.decode(entry)
+        if isinstance(record, JobStarted) and format_version < FIRST_BOOSTING_FORMAT_VERSION:
+            return _disable_boosting(record)
+        return record
     except msgspec.DecodeError as error:
         raise RecordError(f"cannot decode a log record: {error}") from error
+
+
+def _disable_boosting(record: JobStarted) -> JobStarted:
+    """An absent `boosting_rounds` now selects a stage that the job's release did not have."""
+    settings = msgspec.structs.replace(record.plan.settings, boosting_rounds=0)
+    plan = msgspec.structs.replace(record.plan, settings=settings)
+    return msgspec.structs.replace(
+        record, settings=record.settings | {"boosting_rounds": 0}, plan=plan
+    )
 
 
 def _upgrade_job(entry: bytes, format_version: int) -> JobDescription:
