@@ -120,6 +120,8 @@ def test_run_after_a_killed_run_keeps_its_cluster_directory(tmp_path):
         (1, {"members/a\tb.csv": "amount,label\n1,0\n"}, "printable"),
         (1, {"holdout.csv": "amount,label\n1,0\n2,0\n"}, "both classes"),
         (1, {"job.toml": "[features]\nignore = ['absent']"}, "'absent' is missing"),
+        (1, {"job.toml": "rounds = 5\nboosting_rounds = 10"}, "leaves the network none"),
+        (1, {"job.toml": "reference_fraction = 0\nboosting_rounds = 10"}, "too few reference"),
         (1, {"job.toml": "[model]\nmodule = 'absent:create'"}, "absent"),
         (1, {"scenario.toml": "[[hostile]]\nfraction = 1.0\nattacks = ['absent:A']"}, "absent"),
     ],

@@ -154,7 +154,7 @@ def test_report_rows_do_not_train_but_count_in_the_data_report(bank):
 
 def test_first_job_with_an_id_column_pins_it(bank):
     write_file(bank, "0.parquet", [1, 2], [True, False])
-    for id_column in None, "id":
+    for id_column in "id", None, "id":
         bank.spec = FeatureSpec(FEATURES[:1], id_column=id_column)
         bank.run_job()
     bank.restart()

@@ -15,7 +15,10 @@ from fedauc.data.features.spec import FeatureSpec
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobFileError, JobSpec
 from fedauc.protocol.stored_model import create_member_spec
+from fedauc.training.boosting.stages import divide_rounds
+from fedauc.training.contract.interface import TrainingPlan
 from fedauc.training.holdout.parts import encode_table
+from fedauc.training.leader.reference import decode_coordinator_rows
 
 
 class JobCheck(msgspec.Struct, frozen=True, kw_only=True):
@@ -42,7 +45,12 @@ def check_job(
     holdout, parent, split_findings = read_job_table(spec, parent, promoted)
     holdout = adapt_job_table(spec, holdout, parent, fraud_ceiling)
     check_chunk_count(spec, holdout)
-    encode_table(holdout, spec.reference_fraction)  # Checks the report and the reference rows.
+    stream = encode_table(holdout, spec.reference_fraction)  # Checks the report and the reference.
+    plan = TrainingPlan(
+        spec.get_training_settings(), holdout.spec.input_width, 0, [], stream.probe_rows
+    )
+    rows = decode_coordinator_rows(plan, stream.chunks)
+    divide_rounds(plan.settings, bool(rows.step and rows.validation))  # Checks the round counts.
     if not (settings := resolve_model(spec, parent, holdout.spec, fraud_ceiling).model).module:
         create_spec_model(settings, holdout.spec)  # Checks the parameter count.
     scored = score_baseline(spec, promoted, holdout) if promoted else None

@@ -4,6 +4,8 @@ Each channel is reliable and ordered. A `round_id` is never reused by a replica 
 message that belongs to an abandoned round is recognized and dropped.
 """
 
+import msgspec
+
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.masking.quantization import Vectors
 from fedauc.masking.shares import SumShare
@@ -26,6 +28,8 @@ class SetRoster(Message, frozen=True):
     model_members: dict[str, dict[str, int]]  # By model name: the index of each of its members.
     revoked_names: set[str]  # A newer certificate may connect, but is not enrolled yet.
     allowlist: Allowlist = Allowlist()
+    # By model name and member index.
+    model_ceilings: dict[str, list[tuple[int, int] | None]] = msgspec.field(default_factory=dict)
 
 
 class SetWorkerHosts(Message, frozen=True):

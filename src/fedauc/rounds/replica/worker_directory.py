@@ -130,8 +130,12 @@ class WorkerDirectory:
                 for name, model in state.models.items()
             }
             revoked_names = state.select_revoked_members(allowlist)
+            ceilings = {
+                name: [member.row_ceilings for member in model.roster]
+                for name, model in state.models.items()
+            }
             self._environment.send(
-                indexes, SetRoster(names, model_members, revoked_names, allowlist)
+                indexes, SetRoster(names, model_members, revoked_names, allowlist, ceilings)
             )
             for index in indexes:
                 workers[index].has_roster = True

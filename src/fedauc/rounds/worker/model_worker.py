@@ -64,11 +64,12 @@ class ModelWorker:
         self._holdout: HoldoutShard | None = None
         self.subscriptions = self._create_subscriptions()
 
-    def create_schema(self) -> Schema:
+    def create_schema(self, row_ceilings: tuple[int, int] | None) -> Schema:
         if self._shard is None:
             return Schema()
         job = self._shard.job
-        return job.training_schema or Schema(job.job_id, job.label, job.feature_spec)
+        schema = job.training_schema or Schema(job.job_id, job.label, job.feature_spec)
+        return replace(schema, row_ceilings=row_ceilings)
 
     def handle_member_message(
         self, link: MemberLink, message: HelperUpload | DataReport | Decline | Update

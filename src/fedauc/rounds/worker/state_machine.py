@@ -96,7 +96,7 @@ class WorkerStateMachine:
             raise ProtocolError(f"more than {MESSAGES_PER_MODEL} messages for one model")
         model = self._find_model(link)
         if isinstance(message, GetSchema):
-            link.send(model.create_schema() if model else Schema())
+            link.send(model.create_schema(self._find_ceilings(link)) if model else Schema())
         elif link not in self._links:
             return
         elif isinstance(message, Unsubscribe):
@@ -143,6 +143,10 @@ class WorkerStateMachine:
             return -1, link.model_name == DEFAULT_MODEL and not link.identity.lacks_default_model
         index = self._roster.model_members.get(link.model_name, {}).get(link.name, -1)
         return index, index >= 0
+
+    def _find_ceilings(self, link: MemberLink) -> tuple[int, int] | None:
+        ceilings = self._roster.model_ceilings.get(link.model_name)
+        return ceilings[link.member_index] if ceilings and link.member_index >= 0 else None
 
     def _find_model(self, link: MemberLink) -> ModelWorker | None:
         return self.get_model(link.model_name) if link.has_joined else None
