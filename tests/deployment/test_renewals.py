@@ -18,9 +18,11 @@ from fedauc.deployment.roster import edit_roster, load_roster, mark_replaced, ma
 from fedauc.member.renewal import install_certificate, prepare_renewal
 from fedauc.pki.allowlist import Allowlist, create_key_change, create_revocation
 from fedauc.pki.authority import (
+    CertificateError,
     decode_key,
     encode_certificate,
     encode_key,
+    encode_public_key,
     generate_key,
 )
 from fedauc.pki.certificates import Credentials
@@ -108,7 +110,7 @@ def test_renewal_completes_after_a_crash_before_any_file_operation(operator, mon
         new = Credentials(directory).identity
         assert old.key_token in new.replaced_tokens
         assert load_roster(operator).certificates[-1].identity == new
-    assert crash_index == 10
+    assert crash_index == 13
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -137,6 +139,66 @@ def test_no_renewal_readmits_a_revoked_key_whatever_the_authority_knows(operator
             holders.append(enroll_bank(operator, output_directory=operator.parent / str(step)))
             assert not allowlist.describe_refusal(holders[-1].identity)
         assert all(allowlist.describe_refusal(item.identity) for item in revoked_holders)
+
+
+def test_next_key_from_before_a_revocation_is_neither_requested_nor_installed(operator):
+    credentials = enroll_bank(operator)
+    stolen_request = prepare_renewal(credentials)
+    undelivered = sign_renewals(operator, {"bank": stolen_request})["bank"]
+    mark_revoked(operator, "member", "bank")
+    enroll_bank(operator)
+    assert not install_certificate(credentials, undelivered)
+    assert prepare_renewal(credentials).public_key != stolen_request.public_key
+    assert renew_member(operator, credentials)
+
+
+def test_next_key_that_names_no_requester_is_replaced(operator):
+    credentials, key = enroll_bank(operator), generate_key()
+    (credentials.directory / "next-key.pem").write_bytes(encode_key(key))
+    assert prepare_renewal(credentials).public_key != encode_public_key(key.public_key())
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_member_always_starts_with_an_admitted_key_from_after_the_revocations(operator, seed):
+    """Automatic and manual certificates arrive late, and in any order with the other kind."""
+    generator, directory = random.Random(seed), operator.parent / "bank"
+    enroll_bank(operator).directory.rename(directory)
+    issued, allowlist = operator.parent / "members" / "bank", Allowlist()
+    request, automatic, manual, stolen_keys = None, [], None, set()
+    actions = ["request", "sign", "deliver"] * 2 + ["renew", "install", "connect", "revoke"]
+    for step in range(40):
+        action = generator.choice(actions)
+        with shift_wall_clock(step * DAY_SECONDS):
+            if action == "request":
+                request = prepare_renewal(Credentials(directory)) or request
+            elif action == "sign" and request:
+                automatic += sign_renewals(operator, {"bank": request}).values()
+            elif action == "deliver" and automatic:
+                install_certificate(Credentials(directory), generator.choice(automatic))
+            elif action == "renew":
+                enroll_applicants(operator.parent, [Applicant("member", "bank")], timedelta(50))
+                manual = (issued / "certificate.pem").read_bytes()
+            elif action == "install" and manual:
+                (directory / "certificate.pem").write_bytes(manual)
+            elif action == "connect":
+                change = create_key_change(Credentials(directory).identity)
+                allowlist = allowlist.apply_changes([change] if change.replaced_tokens else [])
+            elif action == "revoke":
+                keys = (decode_key(path.read_bytes()) for path in directory.glob("*key.pem"))
+                stolen_keys.update(map(encode_key, keys))
+                mark_revoked(operator, "member", "bank")
+                allowlist = allowlist.apply_changes(load_roster(operator).allowlist.list_changes())
+                shutil.copytree(enroll_bank(operator, 50).directory, directory, dirs_exist_ok=True)
+                shutil.rmtree(issued)
+                manual = None
+            error = ""
+            try:
+                credentials = Credentials(directory)
+                error = allowlist.describe_refusal(credentials.identity)
+            except CertificateError as load_error:
+                error = str(load_error)
+            assert not error
+            assert credentials.get_pem_files().key not in stolen_keys
 
 
 def write_credentials(directory, key, certificate):

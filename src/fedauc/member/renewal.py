@@ -1,10 +1,13 @@
-"""After a crash at any step of a renewal, the directory has a certificate with its key.
+"""A member requests only a key that it has generated while its current key was in use.
 
-The new key is durable in `NEXT_KEY_FILE` before it is requested. Replacing the certificate is the
-only step that changes the identity, because `Credentials` accepts the key from either file.
+So a key from before a revocation is never requested by a key from after it. The first line of
+`NEXT_KEY_FILE` names the requesting key, and the file is durable before it is requested.
 
-A key that another system manages would return after its replacement, so it is certified again. That
-certificate is in `RENEWED_CERTIFICATE_FILE`, which `Credentials` prefers if it expires later.
+After a crash at any step, the directory has a certificate with its key. Writing
+`RENEWED_CERTIFICATE_FILE` is the only step that changes the identity: `Credentials` accepts the key
+from either key file, and prefers that certificate to one of a key that it replaces.
+
+A key that another system manages would return after its replacement, so it is certified again.
 """
 
 import asyncio
@@ -31,7 +34,6 @@ from fedauc.pki.certificates import (
     NEXT_KEY_FILE,
     RENEWED_CERTIFICATE_FILE,
     Credentials,
-    read_certificate,
 )
 from fedauc.pki.renewal import RENEWAL_PERIOD, RenewalRequest, create_renewal_request
 from fedauc.protocol.member_messages import RequestRenewal, encode_message
@@ -87,14 +89,13 @@ class CertificateRenewer:
 
 def prepare_renewal(credentials: Credentials) -> RenewalRequest | None:
     """Return the request if a renewal is due. Raises `OSError`."""
-    directory = credentials.directory
-    if (directory / NEXT_KEY_FILE).exists():
-        _move_next_key(credentials)
+    _move_next_key(credentials)
     if credentials.identity.expires_at > time.time() + RENEWAL_PERIOD.total_seconds():
         return None
     if (key := _find_requested_key(credentials)) is None:
         key = generate_key()
-        write_private_file(directory / NEXT_KEY_FILE, encode_key(key), is_durable=True)
+        data = _encode_requester(credentials) + encode_key(key)
+        write_private_file(credentials.directory / NEXT_KEY_FILE, data, is_durable=True)
     return create_renewal_request(credentials.get_pem_files(), key)
 
 
@@ -112,10 +113,7 @@ def install_certificate(credentials: Credentials, data: bytes) -> bool:
         return False
     if renewed.expires_at <= current.expires_at:  # Each replica delivers it.
         return False
-    path = credentials.directory / CERTIFICATE_FILE
-    if renewed.key_token == current.key_token:
-        path = credentials.state_directory / RENEWED_CERTIFICATE_FILE
-    with replace_file(path) as temporary_path:
+    with replace_file(credentials.state_directory / RENEWED_CERTIFICATE_FILE) as temporary_path:
         temporary_path.write_bytes(data)
     _move_next_key(credentials)
     return True
@@ -125,19 +123,28 @@ def _find_requested_key(credentials: Credentials) -> PrivateKey | None:
     mode = (credentials.directory / KEY_FILE).lstat().st_mode
     is_writable = credentials.state_directory == credentials.directory and mode & stat.S_IWUSR
     if is_writable and not stat.S_ISLNK(mode):
-        return _read_next_key(credentials)
+        return _read_next_key(credentials, _encode_requester(credentials))
     return decode_key(credentials.get_pem_files().key)
 
 
+def _encode_requester(credentials: Credentials) -> bytes:
+    """PEM parsers skip the text before a block (RFC 7468), so the line can stay in `KEY_FILE`."""
+    return f"Replaces key {credentials.identity.key_token}\n".encode()
+
+
 def _move_next_key(credentials: Credentials) -> None:
-    """Finish a renewal whose certificate is installed."""
-    directory, key = credentials.directory, _read_next_key(credentials)
-    if key and key.public_key() == read_certificate(directory / CERTIFICATE_FILE).public_key():
+    """Finish a renewal whose key is in use."""
+    directory, files = credentials.directory, credentials.get_pem_files()
+    if (key := _read_next_key(credentials)) and encode_key(key) == files.key:
+        with replace_file(directory / CERTIFICATE_FILE) as temporary_path:
+            temporary_path.write_bytes(files.certificate)
         (directory / NEXT_KEY_FILE).replace(directory / KEY_FILE)
 
 
-def _read_next_key(credentials: Credentials) -> PrivateKey | None:
+def _read_next_key(credentials: Credentials, prefix: bytes = b"") -> PrivateKey | None:
+    """Return None unless the file starts with `prefix`."""
     try:
-        return decode_key((credentials.directory / NEXT_KEY_FILE).read_bytes())
+        data = (credentials.directory / NEXT_KEY_FILE).read_bytes()
+        return decode_key(data) if data.startswith(prefix) else None
     except (FileNotFoundError, ValueError):
         return None

@@ -173,21 +173,20 @@ class Credentials:
             raise CertificateError(
                 f"{CERTIFICATE_FILE} is from an unknown authority, not the one in {AUTHORITY_FILE}"
             )
+        with suppress(OSError, ValueError, CertificateError):
+            renewed = read_certificate(self.state_directory / RENEWED_CERTIFICATE_FILE)
+            if is_issued_by(renewed, authority) and _is_successor(renewed, certificate):
+                return _load_files(authority, renewed, self._find_key(renewed))
+        return _load_files(authority, certificate, self._find_key(certificate))
+
+    def _find_key(self, certificate: x509.Certificate) -> PrivateKey:
         key = _read_key(self.directory / KEY_FILE)
         if key.public_key() != certificate.public_key():
             with suppress(FileNotFoundError):
                 key = _read_key(self.directory / NEXT_KEY_FILE)
         if key.public_key() != certificate.public_key():
             raise CertificateError(f"{KEY_FILE} is not the key of {CERTIFICATE_FILE}")
-        with suppress(OSError, CertificateError):
-            renewed = read_certificate(self.state_directory / RENEWED_CERTIFICATE_FILE)
-            is_same = (renewed.subject, renewed.public_key()) == (
-                certificate.subject,
-                key.public_key(),
-            )
-            if is_same and is_issued_by(renewed, authority):
-                certificate = max(certificate, renewed, key=lambda item: item.not_valid_after_utc)
-        return _load_files(authority, certificate, key)
+        return key
 
 
 class EphemeralCredentials(Credentials):
@@ -216,6 +215,15 @@ class EphemeralCredentials(Credentials):
 
 def is_ephemeral(identity: Identity) -> bool:
     return re.fullmatch("authority-[0-9a-f]{16}", identity.name) is not None
+
+
+def _is_successor(renewed: x509.Certificate, certificate: x509.Certificate) -> bool:
+    """Return whether `renewed` replaces the key of `certificate`, or certifies it for longer."""
+    if renewed.subject != certificate.subject:
+        return False
+    if renewed.public_key() == certificate.public_key():
+        return renewed.not_valid_after_utc > certificate.not_valid_after_utc
+    return read_identity(certificate).key_token in read_identity(renewed).replaced_tokens
 
 
 def _read_key(path: Path) -> PrivateKey:
