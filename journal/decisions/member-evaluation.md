@@ -64,8 +64,36 @@ A member could be limited to five times the median share of its ceilings, which 
 The limit is not enforced. A change of .34 makes a result as useless as one of .83. And the limit would cut an honest bank that delivers a week at once, or that is under a fraud attack,
 so the AUC would no longer be that of the pooled rows.
 
+## Trained rows
+
+Release 0.5.0 told a rewritten file from chance matches by the share of copies, [which failed in five ways](../bugs/member/evaluation-guesses-trained-rows.md).
+
+| Option | Result |
+|---|---|
+| One share per class and kind of hash | Rejected without a run. It remains a guess, which a partly rewritten file defeats |
+| Compare only with files that have disappeared | Rejected without a run. A second export beside the first would count |
+| Hash the encoded inputs, and store the spec | 0.09 s for 327,680 rows of `card_window`, but an evaluation would encode each row once per ancestor |
+| Hash cells as the split rules do | 1.5 s for those rows, mostly to parse text as numbers |
+| **Hash numbers by their bits and text by its key; leave out every match** | Chosen. The hashes of all ancestors with the same columns merge into one array |
+
+Only ancestors' rows are left out, because one trial on coarse columns would otherwise match every row. A note cannot cover a large member's unsampled rows without growing with them. Those rows did not train.
+Only the newest ancestor's note is required. Requiring all would stop a member with a new directory for as long as jobs start warm.
+
+## Differences
+
+| Option | Result |
+|---|---|
+| Noise of 2 rows on each bin | Rejected: an AUC error of 0.005 with 30,000 fraud rows |
+| Each row enters one evaluation | Rejected without a run. It forbids `--by` after a plain evaluation |
+| Sums: disjoint sets of atoms that span the new sum | Chosen. It isolated no member and under 32 rows in none of 1,500 random sequences |
+| Fail an evaluation in which only one member has rows | Built and removed. A bank that is first with its new day could not be evaluated at all, as a tester's script showed |
+| Segments: compare three remainders with each earlier evaluation | 7 of 150 random sequences isolated under 32 rows. So did 5 of 60 under the like rule for amounts |
+| **Segments and amounts: compare all unions of parts** | Chosen. 3 of 2,000 sequences of segments still did, and none of 600 of amounts |
+
+The sequences are those of `tests/evaluation/test_disclosure.py`, from seed 1000 for the chosen rules. They have one segment with 32 rows on each day. Without that, the first rule failed in about one of ten,
+partly because a segment nearly equalled a day. No rule on counts can see that without withholding most segments.
+
 ## Limits
 
-- The rule on differences misses an absent member, exchanged rows, and a small difference within one segment.
-- The report filter keeps about 1% of a member's rows from training. If their file is exported again, they count as new.
-- Amounts have no bound.
+- The rules on differences miss exchanged rows, groupings that nearly coincide, some combinations of three row sets, and a member that alone has a class or a segment.
+- Hostile members' scores and amounts have no bound. Weights by enrolled shares cut a simulated median shift from .21 to .05, but the figures would no longer be those of the pooled rows.

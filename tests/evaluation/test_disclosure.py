@@ -2,23 +2,11 @@
 
 from itertools import product
 
-import msgspec
 import numpy as np
 import pytest
 
-from fedauc.algorithms.metrics import compute_metrics
-from fedauc.data.features.spec import CategoricalFeature, FeatureSpec
-from fedauc.evaluation.counts import count_rows
 from fedauc.evaluation.differences import count_differing_rows, find_isolation
-from fedauc.evaluation.disclosure import OpeningHistory, select_opened_counts
-from fedauc.evaluation.figures import add_weighted_recalls, compute_figures
-from fedauc.evaluation.layout import EvaluationSettings, create_layout
-from fedauc.evaluation.result import EvaluationResult, MemberCounts
-from testing.count_sums import create_rows, get_counts
-
-MIN_ROWS, VALUES = 32, ("a", "b", "c", "d")
-SPEC = FeatureSpec((CategoricalFeature("s", VALUES),))
-METRICS = compute_metrics(*np.random.default_rng(0).normal([[2], [0]], size=(2, 5000)).astype("f4"))
+from tests.evaluation.sequences import MIN_ROWS, VALUES, create_fraud_rows, evaluate_rows
 
 
 def find_smallest_support(vectors):
@@ -41,7 +29,8 @@ def test_no_combination_of_sums_isolates_a_member_or_few_rows(seed):
     for _ in range(10):  # Members are absent, or are late with a day's file.
         day = generator.integers(3) - (generator.random(6) < 0.15)
         counts = days[day.clip(0), np.arange(6)] * (generator.random(6) < 0.85)
-        if counts.any() and not find_isolation(accepted, name_counts(counts), MIN_ROWS):
+        has_holders = np.count_nonzero(counts) > (not accepted)  # A first sum needs two.
+        if has_holders and not find_isolation(accepted, name_counts(counts), MIN_ROWS):
             accepted.append(name_counts(counts))
             vectors.append((ranks < counts[owners]).astype(int))
     matrix = np.array(vectors)
@@ -59,8 +48,9 @@ def test_no_combination_of_sums_isolates_a_member_or_few_rows(seed):
         ([(50, 50, 50), (50, 50, 0)], (0, "m2")),
         ([(50, 50, 0), (50, 50, 50)], (0, "m2")),
         ([(50, 50, 50), (60, 60, 60)], (0, None)),
-        ([(50, 0, 0)], (1, "m0")),
-        ([(50,)], None),
+        ([(50, 0, 0), (90, 0, 0)], None),
+        ([(50, 50, 50), (50, 0, 0)], (0, "m0")),
+        ([(50, 0, 0), (50, 50, 0)], (0, "m1")),
         ([(50, 50, 50, 50, 50), (50, 50, 0, 0, 0), (0, 0, 50, 50, 0)], (0, "m4")),
         ([(40 * day, 50 * day, 9) for day in range(1, 50)] + [(40, 51, 9)], (0, None)),
     ],
@@ -85,41 +75,6 @@ def test_daily_evaluations_of_one_version_are_opened(has_sliding_window):
 def test_differing_rows_do_not_cancel_between_members():
     earlier = {"a": (10, 100), "b": (5, 50), "c": (3, 7)}
     assert count_differing_rows(earlier, {"a": (12, 100), "b": (3, 50)}) == [7, 7]
-
-
-def evaluate_rows(results, rows, values=(), weight_column=None):
-    """Append the result and its `amount_row_counts` to `results`, and return the result."""
-    settings = EvaluationSettings(
-        version=1, segment_column="s", segment_values=tuple(values), weight_column=weight_column
-    )
-    history, layout = OpeningHistory(settings, SPEC), create_layout(settings, METRICS)
-    for arguments in results:
-        history.add_result(*arguments)
-    listed = [value.lower() for value in values]
-    indexes = np.array([listed.index(value) if value in listed else -1 for value in VALUES])
-    update = count_rows(layout, rows._replace(segment_indexes=indexes[rows.segment_indexes]), None)
-    sums, openings = get_counts(layout, update), history.list_openings({"m": update.row_counts})
-    is_opened = select_opened_counts(layout, sums, MIN_ROWS, openings)
-    figures = add_weighted_recalls(compute_figures(layout, sums.histograms), sums, is_opened)
-    segments = sums.segments * is_opened.segments
-    result = EvaluationResult(
-        **msgspec.structs.asdict(figures),
-        **{"job_id": len(results), "model_name": "", "version": 1, "created_at": 0, "margin": ""},
-        settings=settings,
-        member_count=1,
-        segments={x: compute_figures(layout, segments[:, i]) for i, x in enumerate(values)},
-        drift=None,
-        members=[MemberCounts("m", "counted", update.row_counts)],
-    )
-    results.append((result, (sums.amount_row_counts[0] * is_opened.amounts[0, :, 0]).tolist()))
-    return result
-
-
-def create_fraud_rows(generator, segment_indexes):
-    """The first 100 rows are legitimate."""
-    labels = np.arange(100 + len(segment_indexes)) >= 100
-    rows = create_rows(labels, generator.normal(2 * labels))
-    return rows._replace(segment_indexes=np.concatenate([np.zeros(100, int), segment_indexes]))
 
 
 def draw_days(generator):

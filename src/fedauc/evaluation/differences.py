@@ -30,11 +30,9 @@ class Isolation(NamedTuple):
 def find_isolation(
     earlier: Sequence[RowCounts], current: RowCounts, min_sum_rows: int
 ) -> Isolation | None:
-    """`earlier` ends with the newest. A member that alone holds a class cannot be hidden in it."""
+    """`earlier` ends with the newest. The only holder of a class in all sums cannot be hidden."""
     names = sorted({name for counts in (*earlier, current) for name in counts})
     table = np.array([[item.get(name, (0, 0)) for name in names] for item in (current, *earlier)])
-    if len(holders := np.flatnonzero(table[0].any(axis=1))) == 1 < len(current):
-        return Isolation(int(table[0, holders[0]].argmax()), names[holders[0]])
     for class_index in range(2):
         new, *others = table[..., class_index]
         distinct = list({counts.tobytes(): counts for counts in reversed(others)}.values())
@@ -47,7 +45,8 @@ def find_isolation(
                 break  # The new sum is a combination of the earlier ones.
             if not atoms.has_rows(min_sum_rows):
                 return Isolation(class_index, None)
-            for index in np.unique(atoms.owners[first]) if np.count_nonzero(new) > 1 else ():
+            holder_count = np.count_nonzero(np.any([new, *compared], axis=0))
+            for index in np.unique(atoms.owners[first]) if holder_count > 1 else ():
                 if index >= 0 and atoms.find_spanning_set(atoms.owners != index) is None:
                     return Isolation(class_index, names[index])
     return None

@@ -269,11 +269,6 @@ class EvaluationLeader(EpochLeader):
         if (isolation := find_isolation(list(earlier.values()), current, min_count)) is None:
             return
         index, name = isolation
-        if name and (not earlier or sum(map(any, current.values())) == 1):
-            raise TrainingError(
-                f"only {name} has rows that did not train version {self._layout.settings.version}, "
-                "so the result would be that member's; evaluate after others have added new files"
-            )
         counts = {key: count_differing_rows(item, current)[index] for key, item in earlier.items()}
         job_id = min(reversed(counts), key=counts.__getitem__)
         names = [key for key, pair in current.items() if pair != earlier[job_id].get(key, (0, 0))]
