@@ -1,9 +1,12 @@
 import copy
+from random import Random
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
 from fedauc.rounds.state.records import (
+    ChunkStored,
     JobStarted,
     RecordError,
     compute_digest,
@@ -38,6 +41,22 @@ def test_every_version_is_found_in_any_order_and_chains_across_jobs(system):
         assert record.parent_digest == reader.read_version(version - 1)[1]
     with pytest.raises(NotFoundError, match="1 to 8"):
         reader.read_version(9)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_version_is_found_without_reading_the_uploads_before_it(seed):
+    system, random = System(), Random(seed)
+    for _ in range(2):
+        system.start_job(rounds=6)
+        while system.get_status().job.state == "running":
+            for _ in range(random.choice([0, 1, 7, 40])):
+                system.coordinator.propose_record(ChunkStored(random.randbytes(8)))
+            system.send_updates()
+    system.log.read_entry = read_entry = Mock(wraps=system.log.read_entry)
+    for version in random.sample(range(1, 13), 12):
+        read_entry.reset_mock()
+        record, _ = system.coordinator.get_model().record_reader.read_version(version)
+        assert record.version == version and read_entry.call_count <= 10
 
 
 def test_warm_start_begins_with_the_weights_of_the_named_version(system):

@@ -4,7 +4,7 @@ A model has its own member indexes, gapless version numbers and promoted version
 running job. Its other jobs wait in the queue, where a trial is behind every job that may promote.
 """
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
 from itertools import chain, takewhile
 
@@ -41,6 +41,10 @@ from fedauc.rounds.state.records import (
 )
 from fedauc.rounds.state.shared_rows import SharedRowTally, create_tally
 from fedauc.rounds.state.spilled_list import SpilledList, create_spilled_field
+
+# At most this many other entries lie between a version and the mark or job start before it. They
+# can be another model's table, and reading gigabytes of that would stall the event loop.
+MAX_SKIPPED_ENTRY_COUNT = 8
 
 
 def add_accepted_updates(
@@ -92,6 +96,8 @@ class ModelState(msgspec.Struct):
 
     version: int = 0
     version_index: int = 0
+    # Some versions with their log indexes. See `MAX_SKIPPED_ENTRY_COUNT`.
+    version_marks: SpilledList[tuple[int, int]] = create_spilled_field(tuple[int, int])
     digest: bytes = GENESIS_DIGEST
     parent_digest: bytes = GENESIS_DIGEST
     accepted: dict[int, UpdateRecord] = {}  # Each member's newest accepted update.
@@ -136,6 +142,12 @@ class ModelState(msgspec.Struct):
 
     def list_jobs(self) -> list[Job]:
         return [*self.jobs, *self.queue.values(), *self.unstarted_jobs]
+
+    def find_version_mark(self, job: Job, version: int) -> tuple[int, int]:
+        """Return a version up to `version` and its log index, or else those of the job's start."""
+        count = bisect_right(self.version_marks, version, key=lambda mark: mark[0])
+        mark = self.version_marks[count - 1] if count else (0, 0)
+        return mark if mark[0] > job.start_version else (job.start_version, job.start_index)
 
     def list_finished_evaluations(self) -> list[Job]:
         return [job for job in self.jobs if job.evaluation]
@@ -311,6 +323,10 @@ class ModelState(msgspec.Struct):
                 f"version {self.version}"
             )
         self._require_running_job(record.job_id)
+        mark = self.version_marks[-1] if self.version_marks else (0, 0)
+        mark = max(mark, (self.jobs[-1].start_version, self.jobs[-1].start_index))
+        if self.applied_index - mark[1] - (record.version - mark[0]) > MAX_SKIPPED_ENTRY_COUNT:
+            self.version_marks.append((record.version, self.applied_index))
         add_accepted_updates(self.accepted, self.previously_accepted, record.updates)
         self.version, self.digest, self.parent_digest = record.version, digest, self.digest
         job_state = self.job_state

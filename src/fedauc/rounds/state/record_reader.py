@@ -145,7 +145,7 @@ class RecordReader:
             model = "" if self._state.name == DEFAULT_MODEL else f" of model {self._state.name!r}"
             raise NotFoundError(f"version {version}{model} does not exist; {available}")
         job = self.find_job(version)
-        known_version, index = job.start_version, job.start_index
+        known_version, index = self._state.find_version_mark(job, version)
         if known_version < self._last_found[0] <= version:
             known_version, index = self._last_found
         # Each version takes at least one entry, so a jump by the difference never passes it.
