@@ -10,10 +10,14 @@ from fedauc.errors import FedaucError
 _DEFAULT_PORTS = {"http": 80, "https": 443}
 
 
+def is_loopback_host(host: str) -> bool:
+    return re.fullmatch(r"localhost|::1|127\.[0-9.]+", host) is not None
+
+
 def find_environment_proxy(host: str, scheme: str = "https") -> str | None:
     """Return a URL with a scheme and a port. No error shows it, because it may hold a password."""
     text = getproxies().get(scheme)
-    if not text or re.fullmatch(r"localhost|::1|127\.[0-9.]+", host) or proxy_bypass(host):
+    if not text or is_loopback_host(host) or proxy_bypass(host):
         return None
     with suppress(ValueError):
         url = urlsplit(text if "://" in text else f"http://{text}")

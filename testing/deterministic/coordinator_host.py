@@ -110,6 +110,7 @@ class CoordinatorHost:
             get_monotonic_time=process.get_time,
             get_wall_time=lambda: scheduler.now,
             link_observer=link_observer or LinkObserver(),
+            history_id=self.generation.history_id,
         )
         self.coordinator = Coordinator(environment, process.log, checkpoint, self._save_checkpoint)
         self.workers = [self._create_worker(index) for index in range(worker_count)]

@@ -9,6 +9,7 @@ from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
 from itertools import groupby
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
@@ -344,6 +345,14 @@ async def test_member_retries_after_a_failed_computation(member):
         member.start_job()
         await assert_condition_is_reached(lambda: member.trained_versions)
     assert member.trained_versions == [0] and member.read_state() == ("label", 1)
+
+
+@run_in_loop
+async def test_member_declines_if_it_cannot_send_its_first_update(member):
+    member.session.submit_update = Mock(side_effect=OverflowError())
+    async with member.run_in_background():
+        member.start_job()
+        await assert_condition_is_reached(lambda: member.session.has_declined(1))
 
 
 @run_in_loop

@@ -103,6 +103,8 @@ class ReplicaConfig(_ServerConfig, kw_only=True):
     allowed_modules: list[str] = []
     reserved_disk_megabytes: Annotated[int, Meta(ge=0)] | None = None
     address: ReplicaAddress | None = None  # Of a replica that was added or moved.
+    # Generation 0 then takes no job, and its successor needs `--archive`. `fedauc init` sets it.
+    requires_archive_choice: bool = False
 
     def __post_init__(self) -> None:
         if self.address is None and self.replica_id >= len(self.replicas):
@@ -263,7 +265,7 @@ def encode_config(config: Config) -> bytes:
         key: value
         for key, value in fields.items()
         if key != "directory" and value not in (None, {})
-        if (key, value) != ("model_name", DEFAULT_MODEL)
+        if (key, value) not in [("model_name", DEFAULT_MODEL), ("requires_archive_choice", False)]
     }
     return tomli_w.dumps(stored).encode()
 

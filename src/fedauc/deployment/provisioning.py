@@ -71,7 +71,9 @@ class _Output(NamedTuple):
     certificate: bytes
 
 
-def create_deployment(directory: Path, replicas: list[ReplicaAddress]) -> None:
+def create_deployment(
+    directory: Path, replicas: list[ReplicaAddress], requires_archive_choice: bool = False
+) -> None:
     check_empty(directory)
     if len(replicas) not in REPLICA_COUNTS:
         raise ProvisioningError(f"expected 1, 3 or 5 replicas, got {len(replicas)}")
@@ -93,6 +95,9 @@ def create_deployment(directory: Path, replicas: list[ReplicaAddress]) -> None:
     enroll_applicants(directory, [first_operator, *applicants])
     for replica_id, applicant in enumerate(applicants):
         config = load_replica_config(get_output_directory(directory, applicant))
+        if requires_archive_choice:
+            config.requires_archive_choice = True
+            save_config(config)
         bootstrap_log(config.log_directory, cluster_id, replica_id, len(replicas))
 
 

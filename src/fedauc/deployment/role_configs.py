@@ -21,6 +21,7 @@ from fedauc.deployment.replica_changes import (
 )
 from fedauc.deployment.roster import load_roster
 from fedauc.pki.identity import parse_replica_id
+from fedauc.proxy_variables import is_loopback_host
 
 
 def create_config(directory: Path, applicant: Applicant, operator: OperatorConfig) -> Config:
@@ -97,6 +98,6 @@ def _create_worker_host_config(
 
 def _select_listen_host(host: str) -> str:
     """Listen on every interface, unless the cluster is confined to one machine."""
-    if host in ("localhost", "::1") or host.startswith("127."):
+    if is_loopback_host(host):
         return host
     return "::" if ":" in host else "0.0.0.0"

@@ -7,11 +7,17 @@ from fedauc.protocol.operator_messages import Revoke
 from fedauc.replication.contract.generation import Generation
 from fedauc.replication.contract.interface import DirectoryReport
 
+ARCHIVE_CHOICE_MESSAGE = (
+    "this cluster has no archive yet; run `fedauc reconfigure --archive URL`, or accept the risk "
+    "of lost versions with `--archive none`"
+)
+
 
 class ReplicaReport(msgspec.Struct, frozen=True):
     directory: DirectoryReport
     is_serving: bool  # Whether it answers requests as the leader.
     conflicts: list[Generation]  # See `GenerationPin.conflicts`.
+    requires_archive_choice: bool = False  # As in its `ReplicaConfig`.
 
 
 class GetReport(Message, frozen=True):

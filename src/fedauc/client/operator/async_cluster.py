@@ -19,6 +19,7 @@ from fedauc.client.model_file import TrainedModel
 from fedauc.client.operator import key_changes, members
 from fedauc.client.operator.connection import ClusterConnection, Result, is_outcome_unknown
 from fedauc.client.operator.evaluation_request import create_evaluation_settings
+from fedauc.client.operator.seen_versions import save_seen_version
 from fedauc.deployment.config import load_operator_config
 from fedauc.evaluation.result import EvaluationResult
 from fedauc.pki.allowlist import Allowlist, create_revocation
@@ -196,7 +197,15 @@ class AsyncCluster:
     async def get_progress(
         self, job_id: int | None, after_version: int, wait: bool = False
     ) -> api.Progress:
-        return await self._call_leader(api.GetProgress(job_id, after_version, wait), api.Progress)
+        history_id = self.get_generation().history_id
+        progress = await self._call_leader(
+            api.GetProgress(job_id, after_version, wait), api.Progress
+        )
+        job = progress.status.job
+        if job.has_ended and history_id == self.get_generation().history_id:
+            directory = self._connection.config.directory
+            save_seen_version(directory, history_id, job.model_name, job.last_version)
+        return progress
 
     async def watch_job(self, job_id: int | None, wait: bool = True) -> AsyncIterator[api.Progress]:
         """Yield each version once, in order, until the job has ended or, without `wait`, now."""

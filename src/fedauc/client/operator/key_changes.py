@@ -14,6 +14,7 @@ import msgspec
 
 from fedauc.client.operator.connection import ClusterConnection, Result, is_outcome_unknown
 from fedauc.client.operator.event_loop import DaemonResolverLoop
+from fedauc.client.operator.seen_versions import load_seen_versions
 from fedauc.deployment.authority_directory import load_authority_config
 from fedauc.deployment.config import OperatorConfig
 from fedauc.deployment.roster import ROSTER_FILE, edit_roster, load_roster
@@ -59,7 +60,9 @@ def create_roster_request(operator_directory: Path) -> api.Revoke:
 def create_enroll_request(config: OperatorConfig) -> api.Enroll:
     # The serials are read first, so that they are never newer than the enrollments.
     superseded_serials = load_roster(config.directory).list_superseded_serials()
-    return api.Enroll(config.read_roster(), superseded_serials)
+    return api.Enroll(
+        config.read_roster(), superseded_serials, load_seen_versions(config.directory)
+    )
 
 
 async def send_revocations(connection: ClusterConnection, request: api.Revoke) -> None:

@@ -17,7 +17,7 @@ from fedauc.deployment.authority_directory import load_authority, load_authority
 from fedauc.deployment.config import OperatorConfig
 from fedauc.deployment.roster import load_roster
 from fedauc.pki.authority_signatures import sign_delegation
-from fedauc.protocol.generation_messages import CheckArchive
+from fedauc.protocol.generation_messages import ARCHIVE_CHOICE_MESSAGE, CheckArchive
 from fedauc.replication.contract.generation import (
     MAX_VOTER_COUNT,
     Generation,
@@ -81,6 +81,9 @@ class Change(ABC):
             self.request.report_step(f"warning: {reason}")
         self.present_voters = [voter for voter in self.voters if survey.get_report(voter)]
         absent_voters += [voter for voter in expected if voter not in self.present_voters]
+        lacks_choice = self.request.archive_url is None and not self.parent.number
+        if lacks_choice and any(map(survey.requires_archive_choice, self.present_voters)):
+            raise GenerationError(ARCHIVE_CHOICE_MESSAGE)
 
     async def check_archive(self, may_create: bool, *known_tokens: str) -> None:
         """Require that every present voter reaches one and the same archive."""

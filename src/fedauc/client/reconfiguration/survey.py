@@ -84,6 +84,10 @@ class Survey:
         answer = self._get_answer(voter)
         return answer.directory if answer else None
 
+    def requires_archive_choice(self, voter: Voter) -> bool:
+        answer = self._get_answer(voter)
+        return bool(answer and answer.requires_archive_choice)
+
     def is_serving(self, voter: Voter) -> bool:
         answer = self._get_answer(voter)
         digest = self._config.credentials.pin.digest

@@ -88,7 +88,12 @@ class GenerationApi:
             case api.ProposeGeneration():
                 self._log.propose_generation(request.generation)
         conflicts = list(self._config.credentials.pin.conflicts.values())
-        return api.ReplicaReport(self._log.get_report(), self._is_serving(), conflicts)
+        return api.ReplicaReport(
+            self._log.get_report(),
+            self._is_serving(),
+            conflicts,
+            self._config.requires_archive_choice,
+        )
 
     def _check_archive(self, request: api.CheckArchive) -> str:
         store, cluster_id = ArchiveStore(request.url), self._config.cluster_id

@@ -27,7 +27,7 @@ class LeaderLog:
     ) -> None:
         self._coordinator, self._state, self._log = coordinator, coordinator.state, log
         self._schedule_advance = schedule_advance
-        self.require_disk_space: Callable[[], None] = lambda: None
+        self.require_job_storage: Callable[[], None] = lambda: None
         self._waiters: dict[asyncio.Future[None], tuple[int, Callable[[], bool]]] = {}
 
     def wake_waiters(self) -> None:
@@ -61,7 +61,7 @@ class LeaderLog:
 
     def propose_record(self, record: Record, operator: Identity) -> int:
         if isinstance(record, ChunkStored | JobDescription):
-            self.require_disk_space()
+            self.require_job_storage()
         record = msgspec.structs.replace(record, author=create_author(operator))
         return self._coordinator.propose_record(record)
 

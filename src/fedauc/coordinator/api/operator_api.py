@@ -162,6 +162,10 @@ class OperatorApi:
             case api.GetAppliedIndex():
                 return state.applied_index
             case api.Enroll():
+                if request.seen_versions and operator.role == "operator":
+                    witness = f"operator {operator.name!r}"
+                    self._coordinator.check_seen_versions(request.seen_versions, witness)
+                    self.leader_log.require_leadership()
                 await self._enroll_members(request, operator)
                 active_members = state.list_active_members()
                 names = [item.name for item in request.enrollments]
@@ -176,7 +180,7 @@ class OperatorApi:
                 model = state.get_model(request.model_name)
                 await self._submissions.store_chunk(model, request.data, operator)
             case api.AnnounceJob():
-                self.leader_log.require_disk_space()
+                self.leader_log.require_job_storage()
                 self._coordinator.announce_job(request)
             case api.ListChunks(model_name):
                 return list(state.get_model(model_name).chunk_indexes)

@@ -49,6 +49,7 @@ class Environment:
     get_certificate_serial: Callable[[], int] = lambda: 0  # Of the one that `sign_key` would use.
     link_observer: LinkObserver = field(default_factory=LinkObserver)
     stored_allowlist: Allowlist = field(default_factory=Allowlist)  # From before the restart.
+    history_id: str = ""  # Of the generation.
     required_revocations: Sequence[AllowlistRecord] = ()  # See `Admission`.
     # The worker count of each worker host, by its worker index. `WorkerDirectory` maintains it.
     host_sizes: dict[int, int] = field(default_factory=dict)

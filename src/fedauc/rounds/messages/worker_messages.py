@@ -168,6 +168,7 @@ class Presence(Message, frozen=True):
     name: str
     is_subscribed: bool
     decline: Decline | None
+    seen_version: int = 0  # The newest one that the member claims to have seen.
 
 
 class MemberReport(Message, frozen=True):

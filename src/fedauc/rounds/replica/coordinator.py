@@ -16,7 +16,7 @@ from msgspec import UNSET, UnsetType
 from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.audit import Author
 from fedauc.protocol.member_messages import WorkerHost
-from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
+from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus, SeenVersions
 from fedauc.replication.contract.interface import (
     MAX_ENTRY_BYTES,
     EntryUnavailableError,
@@ -32,6 +32,7 @@ from fedauc.rounds.messages.worker_messages import (
     WorkerMessage,
 )
 from fedauc.rounds.policy.admission import Admission
+from fedauc.rounds.policy.witnesses import Witnesses, describe_loss
 from fedauc.rounds.replica.model_runtime import AbortState, ModelRuntime
 from fedauc.rounds.replica.worker_directory import WorkerDirectory
 from fedauc.rounds.roles.replica_roles import ReplicaRoles
@@ -45,6 +46,7 @@ from fedauc.rounds.state.records import (
     Record,
     RecordError,
     VersionCommitted,
+    VersionsLost,
     compute_digest,
     decode_record,
     encode_record,
@@ -85,6 +87,7 @@ class Coordinator:
         self._workers = WorkerDirectory(environment, self.state)
         self._models: dict[str, ModelRuntime] = {}  # One for each of `state.models`.
         self._roles = ReplicaRoles(environment)
+        self._witnesses = Witnesses(self.state, environment.history_id)
         self._elected_term = 0
         self._startup_index = log.get_status().last_index
         self._barrier_index = 0  # The term is served once this index is applied.
@@ -109,6 +112,22 @@ class Coordinator:
         """Return whether `propose_record`, `request_read` and `abort_job` may be called."""
         status = self._log.get_status()
         return status.role == "leader" and status.term == self.serving_term
+
+    def describe_loss(self) -> str:
+        return describe_loss(self.state, self._environment.history_id)
+
+    def check_seen_versions(self, seen: SeenVersions, witness: str) -> None:
+        """Stop the cluster unless the log has them. `witness` must be trusted."""
+        for name, version in seen.versions.items():
+            newest = self.state.models[name].version if name in self.state.models else 0
+            if seen.history_id == self._environment.history_id and version > newest:
+                self._stop_cluster(VersionsLost(seen.history_id, name, version, witness))
+                return
+
+    def _stop_cluster(self, record: VersionsLost) -> None:
+        """A leader serves again only if it loses `record` with its term."""
+        self.propose_record(record)
+        self._change_term(self._elected_term)
 
     def list_proposals(self) -> list[Record]:
         return [record for record, _ in self._proposals.values()]
@@ -190,6 +209,10 @@ class Coordinator:
             return
         if isinstance(message, Presence):
             self._workers.set_presence(worker_index, message)
+            claim = message.model_name, message.name, message.seen_version
+            if record := self._witnesses.add_claim(*claim):
+                self._stop_cluster(record)
+                return
         if isinstance(message, NewKey):
             # Each member also dials the replica itself, so no worker host is trusted with this.
             if worker_index < self._environment.worker_count:
@@ -269,6 +292,7 @@ class Coordinator:
         self._proposals, self._reads = {}, []
         self._barrier_index = self._log.get_status().last_index
         self.admission.end_term()
+        self._witnesses = Witnesses(self.state, self._environment.history_id)
         for model in self._models.values():
             model.end_term()
 
@@ -310,6 +334,7 @@ class Coordinator:
         if (
             self.serving_term != self._elected_term
             and self.state.applied_index >= self._barrier_index
+            and not self.describe_loss()
         ):
             self.serving_term = self._elected_term
             for model in self._models.values():

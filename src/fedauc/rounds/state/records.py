@@ -28,7 +28,7 @@ from fedauc.rounds.state import compatibility as archived
 from fedauc.screening.interface import Finding
 from fedauc.training.contract.interface import Snapshot, TrainingPlan
 
-RECORD_FORMAT_VERSION = 4
+RECORD_FORMAT_VERSION = 5
 FIRST_NATIVE_FORMAT_VERSION = 3  # Later formats only add fields, so the same structs decode them.
 FIRST_BOOSTING_FORMAT_VERSION = 4
 GENESIS_DIGEST = bytes(32)
@@ -90,6 +90,15 @@ class TablesErased(BaseRecord, frozen=True):
 
 class RetentionSet(BaseRecord, frozen=True):
     days: float | None  # The leader appends a `TablesErased` for each table of this age.
+
+
+class VersionsLost(BaseRecord, frozen=True):
+    """No leader serves in this history any more. See `fedauc.rounds.policy.witnesses`."""
+
+    history_id: str
+    model_name: str
+    version: int  # The first one that the log lacks.
+    witness: str  # Who has seen it.
 
 
 class JobDescription(BaseRecord, frozen=True, kw_only=True):
@@ -229,6 +238,7 @@ Record = (
     | ChunkStored
     | TablesErased
     | RetentionSet
+    | VersionsLost
     | JobQueued
     | JobStarted
     | UpdatesAccepted

@@ -34,6 +34,7 @@ from fedauc.rounds.state.records import (
     TablesErased,
     VersionCommitted,
     VersionPromoted,
+    VersionsLost,
 )
 from fedauc.rounds.state.spilled_list import SpilledList, create_spilled_field, decode_spilled_list
 
@@ -89,6 +90,7 @@ class ClusterState(msgspec.Struct):
     audit_events: SpilledList[AuditEvent] = create_spilled_field(AuditEvent)
     erasure: Erasure = Erasure()
     first_chunk_indexes: dict[int, int] = {}  # By ID, of each queued or running job.
+    version_loss: VersionsLost | None = None
 
     @property
     def next_job_id(self) -> int:
@@ -187,6 +189,8 @@ class ClusterState(msgspec.Struct):
             self._set_allowlist(apply_allowlist_record(self.allowlist, record))
         elif isinstance(record, TablesErased):
             self._erase_tables(record)
+        elif isinstance(record, VersionsLost):
+            self.version_loss = record
         elif isinstance(record, RetentionSet):
             self.erasure = msgspec.structs.replace(self.erasure, retention_days=record.days)
         elif record and (model := self.find_record_model(record)):

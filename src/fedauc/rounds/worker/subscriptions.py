@@ -221,7 +221,7 @@ class Subscriptions:
 
     def _report_presence(self, link: MemberLink, decline: Decline | None) -> None:
         link.has_declined = decline is not None
-        self._send(Presence(link.name, True, decline))
+        self._send(Presence(link.name, True, decline, link.newest[1] if link.newest else 0))
 
     def _hold_update(self, link: MemberLink, update: HeldUpdate) -> None:
         update_id = update.job_id, update.base_version

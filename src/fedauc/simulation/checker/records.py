@@ -2,7 +2,7 @@
 
 import msgspec
 
-RECORD_FORMAT_VERSION = 4
+RECORD_FORMAT_VERSION = 5
 DEFAULT_MODEL = "default"
 GENESIS_DIGEST = bytes(32)
 
