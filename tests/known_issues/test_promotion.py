@@ -1,10 +1,13 @@
 import numpy as np
 import pytest
 
+from benchmarks.quality.member_auc_falls import run_trial
 from fedauc.rounds.policy.model_comparison import MAX_AUC_LOSS
 from fedauc.rounds.state.member_evidence import estimate_member_auc
 from fedauc.training.contract.settings import TrainingSettings
+from tests.rounds import promotions
 from tests.rounds.false_scores import encode_entries
+from tests.rounds.harness import System
 from tests.training.support import Job, create_consortium
 
 
@@ -26,3 +29,15 @@ def test_false_scores_of_a_single_clipped_class_within_the_usual_range_are_named
         updates[0].score_codes[0][:] = np.median(updates[1].score_codes[1])
         named.update(finding.member_index for finding in job.apply_updates(updates).findings)
     assert named == {0}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is within two standard errors")
+def test_fall_of_the_members_auc_by_0_015_is_found_with_2000_fraud_scores():
+    generator = np.random.default_rng(0)
+    assert np.mean([run_trial(0.015, 2000, generator) for _ in range(20)]) > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first job has no control")
+def test_first_table_that_labels_half_of_its_fraud_as_legitimate_is_not_promoted(monkeypatch):
+    monkeypatch.setattr(promotions, "LABELS", np.arange(250) < 25)
+    assert not promotions.run_job(System(promotions.ROW_COUNTS)).is_promoted

@@ -63,7 +63,7 @@ def test_replaced_column_has_one_verdict(models, tmp_path, column, values, is_re
 
 @pytest.mark.parametrize(
     ("values", "present_count"),
-    [([1.0, 2.0, 3.0], 12), ([1.0, 2.0], 900), (["yes", "failed"], 900), (["a", "b"], 20_000)],
+    [([1.0, 2.0, 3.0], 3), ([1.0, 2.0], 900), (["yes", "failed"], 900), (["a", "b"], 20_000)],
 )
 def test_emptied_column_is_refused_however_sparse_it_was(tmp_path, values, present_count):
     def add_column(table, count):
