@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from fedauc.data.features.hash_filter import create_hash_filter
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.data_report import SHARED_ROWS, DataFinding, DataReport, FilterMatches
-from fedauc.rounds.state.records import JobAborted
 from fedauc.rounds.state.shared_rows import SharedRowTally, create_tally
 from testing.split_tables import create_table, read_table
 from tests.rounds import promotions
@@ -30,8 +29,9 @@ def test_mark_survives_each_end_of_a_job_and_passes_to_its_descendants(monkeypat
         report_data(system.members[0], findings=[FINDING] * is_shared)
         system.send_updates()
         job = system.get_status().job
+        assert job.last_version > job.start_version
         if end == "cancel":
-            system.coordinator.propose_record(JobAborted(job.job_id, "cancelled", ""))
+            system.coordinator.abort_job(job.job_id, "cancelled", "")
             system.run_until_idle()
         elif end == "override":
             promotions.promote_version(system, job.last_version, str(job_index))
