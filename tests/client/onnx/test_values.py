@@ -1,10 +1,13 @@
 """An ONNX graph reads padded, mixed-case and decimal spellings as `predict` does."""
 
+import json
 import random
 import sys
+from pathlib import Path
 from unicodedata import category, combining, normalize
 
 import numpy as np
+import onnxruntime
 import pyarrow as pa
 import pytest
 from onnx.reference import ReferenceEvaluator
@@ -56,6 +59,29 @@ def test_onnx_equals_predict_for_random_spellings(tmp_path, column, values, is_p
     values = [*dict.fromkeys(values), "", "N/A", "0E-10", "5,411", "5.411e+3", "54110", "unseen"]
     cells = [generate_spelling(generator, value) for value in values * 10]
     assert_onnx_equals_predict(tmp_path / "model.onnx", model, pa.table({column: cells}))
+
+
+def test_text_is_padded_only_to_the_length_of_similar_texts(tmp_path):
+    column, values = COLUMNS[0]
+    model, generator = fit_model(tmp_path, column, values), random.Random(0)
+    lengths = [0, 3, 47, 48, 49, 191, 193, 767, 769, 3000, 3000] + [5] * 200
+    cells = [
+        generator.choice(values).upper().center(length, generator.choice(" ü\n"))
+        for length in generator.sample(lengths, len(lengths))
+    ]
+    assert_onnx_equals_predict(path := tmp_path / "model.onnx", model, pa.table({column: cells}))
+    options = onnxruntime.SessionOptions()
+    options.enable_profiling, options.profile_file_prefix = True, str(tmp_path / "profile")
+    options.intra_op_num_threads = 1
+    session = onnxruntime.InferenceSession(path, options)
+    session.run(None, {column: np.array(cells, object)})
+    events = [
+        event.get("args", {}) for event in json.loads(Path(session.end_profiling()).read_text())
+    ]
+    hash_bytes = [
+        int(item["output_size"]) for item in events if item.get("op_name") == "MurmurHash3"
+    ]
+    assert 0 < sum(hash_bytes) // 4 < 4 * sum(map(len, cells))
 
 
 def test_onnx_equals_predict_for_codes_of_a_decimal_column(tmp_path):

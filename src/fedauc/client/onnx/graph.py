@@ -121,6 +121,17 @@ class GraphBuilder:
         values = self.add_node("Scan", matrix, body=body, num_scan_inputs=1)
         return self.add_node("Slice", values, self.add_integers([0]), row_count)
 
+    def fold_values(
+        self, add_step: Callable[..., list[str]], states: list[str], values: str
+    ) -> list[str]:
+        """`add_step` maps the float64 state vectors and one of the int64 `values` to new states."""
+        input_types = [TensorProto.DOUBLE] * len(states) + [TensorProto.INT64]
+        body = self._create_subgraph(add_step, input_types, TensorProto.DOUBLE, [None])
+        column = self.add_node("Unsqueeze", values, self.add_integers([1]))
+        return self.add_outputs(
+            "Scan", [*states, column], len(states), body=body, num_scan_inputs=1
+        )
+
     def add_cast(self, value: str, element_type: int = TensorProto.FLOAT) -> str:
         return self.add_node("Cast", value, to=element_type)
 

@@ -1,7 +1,8 @@
 """Computes `ValueMatcher.hash_text` and `parse_code` in an ONNX graph.
 
 Standard ONNX cannot read the characters of a string, so this uses two of ONNX Runtime's operators.
-Texts become a matrix of character hashes, with one row per text, padded with spaces.
+Texts become a matrix of character hashes, with one row per text, padded with spaces. Each
+matrix has texts of similar lengths, so that memory follows the sum of the lengths.
 """
 
 import re
@@ -21,11 +22,44 @@ from fedauc.data.features.value_matching import (
 )
 
 _EXPONENT_NUMBER = r"-?(?:[123456789](?:\.\d+)?|0)e\+0*\d\d?|0e-0*\d\d?"
+_MAX_GROUP_LENGTHS = 48, 192, 768  # A longer text is a group of its own.
 _FACTORS = np.array([0, *POSITION_FACTORS, 0])  # By position from 1. Any other position has 0.
 
 
 def add_hashes(builder: GraphBuilder, texts: str, rules: KeyRules) -> tuple[str, str]:
-    """Return the int64 hash and the float32 code of each of `texts`."""
+    """Return the int64 hash and the float32 code of each of `texts`, which starts with `?`."""
+    apply, groups = builder.apply_operator, _group_texts(builder, texts)
+    size = apply("Shape", texts)
+    positions = apply("Range", 0, apply("Squeeze", size), 1)
+
+    def add_group(hashes: str, codes: str, group: str) -> list[str]:
+        indexes = apply("Compress", positions, apply("Equal", groups, group), axis=0)
+        results = _hash_group(builder, apply("Gather", texts, indexes), rules)
+        return [
+            apply("ScatterElements", state, indexes, builder.add_cast(result, TensorProto.DOUBLE))
+            for state, result in zip((hashes, codes), results, strict=True)
+        ]
+
+    zeros = apply("Expand", builder.add_constant(0.0), size)
+    hashes, codes = builder.fold_values(add_group, [zeros, zeros], apply("Unique", groups))
+    return builder.add_cast(hashes, TensorProto.INT64), builder.add_cast(codes)
+
+
+def _group_texts(builder: GraphBuilder, texts: str) -> str:
+    """Return an int64 ID of each text's group."""
+    apply = builder.apply_operator
+    matches = (
+        builder.add_node("RegexFullMatch", texts, pattern=f"(?s).{{0,{length}}}")
+        for length in _MAX_GROUP_LENGTHS
+    )
+    *others, is_longest = (builder.add_cast(apply("Not", m), TensorProto.INT64) for m in matches)
+    groups = apply("Mul", apply("CumSum", is_longest, 0), is_longest)
+    for is_longer in others:
+        groups = apply("Add", groups, is_longer)
+    return groups
+
+
+def _hash_group(builder: GraphBuilder, texts: str, rules: KeyRules) -> tuple[str, str]:
     characters = _CharacterMatrix(builder, texts)
     is_number, number_hashes, codes = characters.read_numbers(rules)
     hashes = builder.add_node("Where", is_number, number_hashes, characters.hash_texts(rules))
