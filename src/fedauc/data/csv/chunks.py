@@ -21,7 +21,7 @@ _TOTAL_ROW = re.compile(
     r"|gesamt(summe|ergebnis)?|ergebnis)(?![ .-]?\w)[\W\d]*",
     re.IGNORECASE,
 )
-_TOTAL_REASON = (
+TOTAL_REASON = (
     "the last row may be a total; set csv.footer_row_count to 1 to skip it, or to 0 if it is data"
 )
 
@@ -43,7 +43,7 @@ def read_chunks(path: str, layout: CsvLayout, chunk_bytes: int) -> Iterator[Chun
                 break
         may_have_total = is_final and layout.settings.footer_row_count is None
         if may_have_total and _TOTAL_ROW.fullmatch(last_text.decode(errors="replace")):
-            raise DataError(_TOTAL_REASON, path, row=last_row)
+            raise DataError(TOTAL_REASON, path, row=last_row)
         if any(reading.row_count for reading in chunk.readings):
             yield chunk
 

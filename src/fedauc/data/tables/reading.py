@@ -23,6 +23,7 @@ from fedauc.data.batches.selection import Selection
 from fedauc.data.csv.layout import CsvLayout, detect_layout
 from fedauc.data.csv.reading import read_csv_batches, sample_numbers
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
+from fedauc.data.csv.total_row import refuse_total_row
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import normalize_column_name
 from fedauc.data.storage.base import SourceFile, download_files, map_files, split_download_groups
@@ -183,6 +184,13 @@ class CsvTable(Table):
         super().__init__(layout.file.name, layout.column_names)
         self.file, self.header_row = layout.file, layout.header_row
         self._layout = layout
+
+    def read_batches(self, selection: Selection) -> Iterator[Batch]:
+        batches = super().read_batches(selection)
+        # Elsewhere, a total row fails for its label.
+        if selection.converts_all_rows and self._layout.settings.footer_row_count is None:
+            return refuse_total_row(batches, selection.number_columns)
+        return batches
 
     def find_decimal_mark(self, number_columns: Collection[str]) -> DecimalMark | None:
         names = filter(None, map(self._find_name, number_columns))

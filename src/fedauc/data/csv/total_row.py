@@ -1,0 +1,34 @@
+"""Recognizes a total row that has no word such as `Total`, by the sums of the rows before it."""
+
+from collections.abc import Collection, Iterator
+
+import numpy as np
+
+from fedauc.data.batches.batch import Batch
+from fedauc.data.csv.chunks import TOTAL_REASON
+from fedauc.data.errors import DataError
+
+MIN_ADDEND_COUNT = 8  # Fewer small integers may have the last one as their sum by chance.
+RELATIVE_TOLERANCE = 1e-7
+
+
+def refuse_total_row(batches: Iterator[Batch], columns: Collection[str]) -> Iterator[Batch]:
+    """Yield `batches`. Raise if at least half of the last row's nonzero numbers are sums."""
+    sums, counts, last_values = np.zeros((3, len(columns)))
+    batch = None
+    for batch in batches:
+        for index, column in enumerate(columns):
+            numbers = batch.parse_numbers(column)[0]
+            numbers = np.where(np.isfinite(numbers), numbers, 0)
+            with np.errstate(over="ignore", invalid="ignore"):
+                sums[index] += numbers.sum()
+            counts[index] += np.count_nonzero(numbers)
+            last_values[index] = numbers[-1]
+        yield batch
+    is_filled = last_values != 0
+    with np.errstate(over="ignore", invalid="ignore"):
+        errors = np.abs(sums - 2 * last_values)
+        is_sum = errors < RELATIVE_TOLERANCE * np.abs(last_values)
+    sum_count = int(np.count_nonzero(is_sum & (counts > MIN_ADDEND_COUNT)))
+    if batch and 2 * sum_count >= max(int(is_filled.sum()), 1):
+        raise DataError(TOTAL_REASON, batch.path, row=int(batch.row_numbers[-1]))
