@@ -9,6 +9,7 @@ prepares its files, runs a short trial and a full job, and a second job after a 
 
 import argparse
 import multiprocessing
+import os
 import re
 import tempfile
 import time
@@ -112,6 +113,7 @@ def main() -> None:
         for index, path in enumerate([*paths, directory / "new.parquet"]):
             write_partition(path, index * row_count, row_count, 0.001, arguments)
         write_partition(directory / "holdout.parquet", 3 * arguments.rows, 50_000, 0.1, arguments)
+        os.environ.setdefault("ARROW_DEFAULT_MEMORY_POOL", "system")  # As the command does.
         # A new process does not inherit the writer's peak memory.
         with multiprocessing.get_context("spawn").Pool(1) as pool:
             pool.apply(measure_jobs, [directory, read_spec(directory), arguments.row_limit])

@@ -1,5 +1,7 @@
 """The bytes that a member holds follow its jobs, and not its files."""
 
+import tracemalloc
+import weakref
 from contextlib import contextmanager
 
 import numpy as np
@@ -81,6 +83,55 @@ def test_larger_job_extends_the_samples_only_to_its_own_size(tmp_path, has_ids, 
         bank.run_job()
         assert len(bank.checked.rows.negative) == limit
         assert count_legitimate_rows(bank) <= 4 * limit
+
+
+def test_short_sample_is_released_before_its_file_is_read_again(tmp_path, monkeypatch):
+    bank, read_partition = (
+        WindowBank(tmp_path, day_count=1, row_count=9000),
+        partition_cache.read_partition,
+    )
+    bank.run_job()
+    reference, is_released = weakref.ref(list_partitions(bank)[0]), []
+    monkeypatch.setattr(
+        partition_cache,
+        "read_partition",
+        lambda *arguments: is_released.append(reference() is None) or read_partition(*arguments),
+    )
+    bank.row_limits = 1000, 5000
+    bank.run_job()
+    assert is_released == [True]
+
+
+def test_storing_a_sample_does_not_copy_it(tmp_path):
+    bank, add_columns = create_bank(tmp_path, column_count=30)
+    bank.add_day(add_columns, row_count=30_000)
+    bank.row_limits = 1000, 30_000  # These rows have 9 MiB.
+    bank.run_job()
+    tracemalloc.start()
+    with track_arrow_memory() as pool:
+        bank.loader.prepare_partitions()
+    python_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert list(tmp_path.glob("cache/*.partition")) and python_bytes + pool.max_memory() < 4 << 20
+
+
+def test_unloaded_samples_return_from_disk(tmp_path, monkeypatch):
+    bank = WindowBank(tmp_path, day_count=2)
+    bank.run_job()
+    bank.loader.prepare_partitions()
+    with bank.loader.unload_samples():
+        assert not list_partitions(bank)
+    monkeypatch.setattr(partition_cache, "read_partition", None)
+    bank.run_job()
+    assert len(list_partitions(bank)) == 2
+
+
+def test_held_out_table_keeps_no_copies_of_its_text_ids(tmp_path):
+    bank, add_columns = create_bank(tmp_path, has_ids=True)
+    pq.write_table(table := bank.draw_table(add_columns, 400_000, 500), tmp_path / "long.parquet")
+    with track_arrow_memory() as pool:
+        read_holdout(tmp_path / "long.parquet", "label", FeatureSettings(), id_column="id")
+    assert pool.max_memory() < 1.5 * table.nbytes
 
 
 def test_text_ids_take_no_memory_for_the_rows_outside_the_sample(tmp_path):

@@ -75,6 +75,8 @@ def declare_global_options(
 def main() -> None:
     # Parallelism comes from processes. The matrices are too small to gain from BLAS threads.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # Arrow's own allocator keeps about 25 MiB per core (journal/decisions/member-memory.md).
+    os.environ.setdefault("ARROW_DEFAULT_MEMORY_POOL", "system")
     try:
         app()
     except (FedaucError, OSError) as error:

@@ -1,21 +1,25 @@
 """The partition cache on disk, which saves a restarted member from reading every file.
 
-A file is the XXH3-128 of its body, then the body in MessagePack. Only the owner can read it. It can
-be recomputed, so it is not synced, and a damaged file or one of another format counts as absent.
+A file is the XXH3-128 of its body, then the body. That of the job is MessagePack. That of a
+partition is its cells as an Arrow IPC stream, the other fields in MessagePack, and their length.
+Only the owner can read a file. It can be recomputed, so it is not synced, and a damaged file or one
+of another format counts as absent.
 """
 
+import hashlib
 import logging
 import os
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal, NamedTuple, TypeVar
+from typing import BinaryIO, Literal, NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
-from xxhash import xxh3_128_digest, xxh3_128_hexdigest
+import zstandard
+from xxhash import xxh3_128, xxh3_128_digest, xxh3_128_hexdigest
 
 from fedauc.data.batches.batch import Batch, DecimalMark
 from fedauc.data.encoding.distinct_ids import IdSketch
@@ -25,14 +29,14 @@ from fedauc.data.partitions.summary import Column, PartitionSummary
 from fedauc.data.storage.base import Revision
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import describe_error
-from fedauc.files import write_private_file
+from fedauc.files import replace_file
 
 logger = logging.getLogger(__name__)
 
 CACHE_DIRECTORY = "cache"
 _JOB_FILE = "last.job"
 _PARTITION_SUFFIX = ".partition"
-_DIGEST_BYTES = 16
+_DIGEST_BYTES, _LENGTH_BYTES = 16, 8
 
 
 class JobRequest(msgspec.Struct, frozen=True):
@@ -51,7 +55,7 @@ class FileStamp(NamedTuple):
 class _StoredSummary(msgspec.Struct, array_like=True):
     columns: list[Column]
     row_counts: RowCounts
-    values: bytes
+    values: bytes  # Compressed: they exceed the sample of a small file.
     category_counts: list[tuple[dict[str, int], dict[str, int]] | None]
     fraud_count: int
     fraud_cells: bytes
@@ -60,7 +64,8 @@ class _StoredSummary(msgspec.Struct, array_like=True):
     @classmethod
     def from_summary(cls, summary: PartitionSummary) -> "_StoredSummary":
         return cls(
-            *(summary.columns, summary.row_counts, summary.values.astype(np.float32).tobytes()),
+            *(summary.columns, summary.row_counts),
+            zstandard.compress(summary.values.astype(np.float32).tobytes(), 1),
             [*summary.category_counts],
             *(summary.fraud_cells.shape[1], summary.fraud_cells.tobytes()),
             summary.has_signs.tobytes(),
@@ -71,7 +76,9 @@ class _StoredSummary(msgspec.Struct, array_like=True):
         return PartitionSummary(
             self.columns,
             self.row_counts,
-            np.frombuffer(self.values, np.float32).reshape(count, 2, FIELD_COUNT),
+            np.frombuffer(zstandard.decompress(self.values), np.float32).reshape(
+                count, 2, FIELD_COUNT
+            ),
             [pair and (Counter(pair[0]), Counter(pair[1])) for pair in self.category_counts],
             np.frombuffer(self.fraud_cells, np.float32).reshape(count, self.fraud_count),
             np.frombuffer(self.has_signs, np.bool_).reshape(count, 2),
@@ -85,7 +92,6 @@ class _StoredPartition(msgspec.Struct):
     column_keys: frozenset[str]
     label_spellings: frozenset[str]
     row_counts: RowCounts
-    cells: bytes  # An Arrow IPC stream.
     row_numbers: bytes
     decimal_mark: DecimalMark | None
     untyped_columns: list[str]
@@ -97,9 +103,6 @@ class _StoredPartition(msgspec.Struct):
     format_version: Literal[4] = 4  # Also raised when the same file would give another sample.
 
 
-_Stored = TypeVar("_Stored", JobRequest, _StoredPartition)
-
-
 class CacheDirectory:
     def __init__(self, path: Path | None, is_enabled: bool = True) -> None:
         """If it is not enabled, it only deletes. Without `path`, it does nothing."""
@@ -107,15 +110,21 @@ class CacheDirectory:
         self._has_warned = False
 
     def read_job(self) -> JobRequest | None:
-        return self._read_file(_JOB_FILE, JobRequest)
+        with suppress(msgspec.DecodeError):
+            return msgspec.msgpack.decode(self._read_body(_JOB_FILE), type=JobRequest)
+        return None
 
     def write_job(self, job: JobRequest) -> None:
-        self._write_file(_JOB_FILE, job)
+        self._write_body(_JOB_FILE, lambda file: file.write(msgspec.msgpack.encode(job)))
 
     def read_partition(self, path: str) -> tuple[Partition, FileStamp, PartitionSummary] | None:
-        if (stored := self._read_file(_get_file_name(path), _StoredPartition)) is None:
+        body = self._read_body(_get_file_name(path))
+        fields = body[:-_LENGTH_BYTES][-int.from_bytes(body[-_LENGTH_BYTES:]) :]
+        try:
+            stored = msgspec.msgpack.decode(fields, type=_StoredPartition)
+        except msgspec.DecodeError:
             return None
-        cells = pa.ipc.open_stream(stored.cells).read_next_batch()
+        cells = pa.ipc.open_stream(pa.py_buffer(body)).read_next_batch()
         row_numbers = np.frombuffer(stored.row_numbers, np.int64)
         sketch = None
         if ids := stored.id_sketch:
@@ -138,9 +147,7 @@ class CacheDirectory:
     def write_partition(
         self, partition: Partition, stamp: FileStamp, summary: PartitionSummary
     ) -> None:
-        sample, ids, stream = partition.sample, partition.id_sketch, pa.BufferOutputStream()
-        with pa.ipc.new_stream(stream, sample.cells.schema) as writer:
-            writer.write_batch(sample.cells)
+        sample, ids = partition.sample, partition.id_sketch
         stored = _StoredPartition(
             stamp,
             partition.checksum,
@@ -148,7 +155,6 @@ class CacheDirectory:
             partition.column_keys,
             partition.label_spellings,
             partition.row_counts,
-            stream.getvalue().to_pybytes(),
             sample.row_numbers.astype(np.int64).tobytes(),
             sample.decimal_mark,
             list(sample.untyped_columns),
@@ -158,7 +164,13 @@ class CacheDirectory:
             partition.has_reserved_rows,
             _StoredSummary.from_summary(summary),
         )
-        self._write_file(_get_file_name(partition.path), stored)
+
+        def write_content(file: BinaryIO) -> None:
+            with pa.ipc.new_stream(file, sample.cells.schema) as writer:  # It copies no sample.
+                writer.write_batch(sample.cells)
+            file.write(file.write(msgspec.msgpack.encode(stored)).to_bytes(_LENGTH_BYTES))
+
+        self._write_body(_get_file_name(partition.path), write_content)
 
     def delete_others(self, kept_paths: Iterable[str]) -> None:
         """Delete the files of all other partitions, and those that a crash left unfinished."""
@@ -173,21 +185,31 @@ class CacheDirectory:
         except OSError as error:
             self._log_error(error)
 
-    def _read_file(self, name: str, stored_type: type[_Stored]) -> _Stored | None:
+    def _read_body(self, name: str) -> memoryview:
+        """Return no bytes for a file that is absent or damaged."""
         if self._path and self._is_enabled:
-            with suppress(OSError, msgspec.DecodeError):
-                data = (self._path / name).read_bytes()
+            with suppress(OSError):
+                data = memoryview((self._path / name).read_bytes())
                 if xxh3_128_digest(body := data[_DIGEST_BYTES:]) == data[:_DIGEST_BYTES]:
-                    return msgspec.msgpack.decode(body, type=stored_type)
-        return None
+                    return body
+        return memoryview(b"")
 
-    def _write_file(self, name: str, stored: JobRequest | _StoredPartition) -> None:
-        if self._path and self._is_enabled:
-            body = msgspec.msgpack.encode(stored)
-            try:
-                write_private_file(self._path / name, xxh3_128_digest(body) + body)
-            except OSError as error:
-                self._log_error(error)
+    def _write_body(self, name: str, write_content: Callable[[BinaryIO], object]) -> None:
+        if not (self._path and self._is_enabled):
+            return
+        try:
+            with (
+                replace_file(self._path / name, is_private=True, is_durable=False) as path,
+                path.open("w+b") as file,
+            ):
+                file.seek(_DIGEST_BYTES)
+                write_content(file)
+                file.seek(_DIGEST_BYTES)
+                digest = hashlib.file_digest(file, xxh3_128).digest()
+                file.seek(0)
+                file.write(digest)
+        except OSError as error:
+            self._log_error(error)
 
     def _log_error(self, error: OSError) -> None:
         if not self._has_warned:

@@ -6,8 +6,8 @@ Rows reach the disk only after a job has named the columns, and only those with 
 
 import shlex
 import threading
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -180,9 +180,7 @@ class DataLoader:
         def check_entries(entries: list[CacheEntry]) -> CheckResult:
             return check_partitions(job, entries, spec, row_limits, row_ceilings, consent, history)
 
-        self._is_job_waiting.set()
-        with self._cache_lock:
-            self._is_job_waiting.clear()
+        with self._take_cache():
             self._last_job, files = JobRequest(request, row_limits), scan_source(self.source)
             revisions = read_revisions(files.files)
             self._cache.clear_errors()
@@ -219,6 +217,15 @@ class DataLoader:
             describe_trained_rows(partitions, spec),
             matches,
         )
+
+    @contextmanager
+    def unload_samples(self) -> Iterator[None]:
+        """Leave the memory of the samples that are on disk to another reader of the files."""
+        with self._take_cache():
+            self._cache.unload_entries()
+            pa.default_memory_pool().release_unused()
+            yield
+            pa.default_memory_pool().release_unused()
 
     def is_current(self, checked: CheckedRows) -> bool:
         """Whether the consent and the files are unchanged since `load_rows` returned `checked`."""
@@ -276,6 +283,14 @@ class DataLoader:
         message = DataFinding(kind="unreadable", text=text, is_fault=True)
         return LocalFinding(message, str(errors[0]))
 
+    @contextmanager
+    def _take_cache(self) -> Iterator[None]:
+        """Make `prepare_partitions` stop after its current file, and wait for that."""
+        self._is_job_waiting.set()
+        with self._cache_lock:
+            self._is_job_waiting.clear()
+            yield
+
     def _select_rows(
         self,
         files: SourceFiles,
@@ -288,9 +303,11 @@ class DataLoader:
         cache = self._cache
         required_columns = [name for name in spec.column_names if name not in spec.optional_columns]
         required_keys = set(map(normalize_column_name, required_columns))
-        for name, entry in cache.entries.items():
-            if any(entry.partition.row_counts) and not required_keys <= entry.partition.column_keys:
-                cache.errors[name] = _create_column_error(entry, required_columns)
+        cache.errors |= {  # The variable of a loop would keep a short sample alive.
+            name: _create_column_error(entry, required_columns)
+            for name, entry in cache.entries.items()
+            if any(entry.partition.row_counts) and not required_keys <= entry.partition.column_keys
+        }
         extension_count = 0
         while True:
             names = [file.name for file in files.files if file.name not in cache.errors]
@@ -300,7 +317,9 @@ class DataLoader:
                 if not (short_files := cache.remove_short_entries(sample)):
                     # NumPy cannot reuse the pages that Arrow keeps after reading the files.
                     pa.default_memory_pool().release_unused()
-                    return encode_sample(sample, spec, seed), sample.row_counts, result
+                    rows = encode_sample(sample, spec, seed)
+                    pa.default_memory_pool().release_unused()
+                    return rows, sample.row_counts, result
                 plan = SamplePlan(row_limits, sample.row_counts, extension_count=extension_count)
                 del result, sample  # They hold the short samples.
                 cache.extend_samples(short_files, plan)

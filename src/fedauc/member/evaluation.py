@@ -85,10 +85,11 @@ def count_untrained_rows(
             if (checksum := file.compute_checksum()) not in row_filter.files:
                 new_files.pop(checksum, None)  # The last row of an ID counts, in path order.
                 new_files[checksum] = file
-    for checksum, file in zip(new_files, download_files(list(new_files.values())), strict=True):
-        with _collect_file_error(errors):
-            store.add_file(reader.read_file(file))
-            checksums.append(checksum)
+    with loader.unload_samples():
+        for checksum, file in zip(new_files, download_files(list(new_files.values())), strict=True):
+            with _collect_file_error(errors):
+                store.add_file(reader.read_file(file))
+                checksums.append(checksum)
     if errors and len(errors) == file_count:
         raise errors[0]
     if load_consent(config.state_directory) != reader.consent:

@@ -113,6 +113,10 @@ class PartitionCache:
         self.entries = {}
         self._directory.delete_others([])
 
+    def unload_entries(self) -> None:
+        """The next `update_entries` loads the stored entries again."""
+        self.entries = {name: entry for name, entry in self.entries.items() if not entry.is_stored}
+
     def store_entries(self, is_cancelled: Callable[[], bool]) -> None:
         for entry in self.entries.values():
             if not (entry.is_stored or is_cancelled()):

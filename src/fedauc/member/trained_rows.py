@@ -38,6 +38,7 @@ TRAINED_DIRECTORY = "trained"
 FORMAT_VERSION = 2
 MAX_JOB_COUNT = 128
 _NAME_PATTERN = "[0-9]" * 10 + "-*[0-9]"
+_HASHED_ROW_COUNT = 1 << 16  # Per call.
 _ID_HASH_STEP = 1 << 12  # Divides each result of `convert_to_hashes`.
 
 # A partition usually stays in the cache for a window's jobs, and is hashed once.
@@ -122,7 +123,11 @@ def describe_trained_rows(partitions: Sequence[Partition], spec: FeatureSpec) ->
     """`partitions` include those that the data checks left out, which no evaluation may count."""
     key = create_row_key(spec)
     unhashed = [item for item in partitions if _value_hashes.get(item, [None])[0] != key]
-    batches = merge_small_batches(item.sample for item in unhashed if len(item.sample))
+    batches = merge_small_batches(  # A whole sample would keep each column that it has parsed.
+        item.sample.take_rows(slice(start, start + _HASHED_ROW_COUNT))
+        for item in unhashed
+        for start in range(0, len(item.sample), _HASHED_ROW_COUNT)
+    )
     hashes = np.concatenate([np.empty(0, np.uint64), *map(key.hash_values, batches)])
     for item in unhashed:
         _value_hashes[item] = key, hashes[: len(item.sample)].copy()

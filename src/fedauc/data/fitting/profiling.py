@@ -40,7 +40,7 @@ from fedauc.data.features.spec import (
 from fedauc.data.features.spellings import MISSING_SPELLINGS, compute_canonical_key
 from fedauc.data.fitting.categories import compute_min_listed_rows
 from fedauc.data.fitting.inference import Column
-from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
+from fedauc.data.threads import create_column_executor
 
 PROFILE_ROW_COUNT = 512
 MAGNITUDE_LEVELS = (0.15, 0.5, 0.85, 0.02, 0.98)
@@ -64,7 +64,7 @@ def profile_table(
         return _find_median(batches, feature.column)
 
     features = spec.features if statistics.row_count else ()
-    with create_array_executor(COLUMN_THREAD_COUNT) as executor:
+    with create_column_executor(len(features)) as executor:
         for feature, value in zip(
             features, executor.map(find_typical_value, features), strict=True
         ):

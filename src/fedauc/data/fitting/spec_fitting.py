@@ -53,7 +53,7 @@ from fedauc.data.fitting.inference import (
     may_be_quantity,
 )
 from fedauc.data.fitting.profiling import profile_table
-from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
+from fedauc.data.threads import create_column_executor
 
 logger = logging.getLogger(__name__)
 
@@ -121,7 +121,7 @@ def fit_spec(
                 quantities[name] = _create_quantity(numeric, column.count_distinct_numbers())
         return _protect_customers(name, item)
 
-    with create_array_executor(COLUMN_THREAD_COUNT) as executor:
+    with create_column_executor(len(columns)) as executor:
         futures = {column: executor.submit(fit_column, column) for column in columns}
     fitted: dict[str, NumericFeature | CategoricalColumn] = {}
     reasons = dict.fromkeys(settings.ignore, _LISTED_REASON)
@@ -180,7 +180,7 @@ def set_lookup_weights(
         parent = replace(feature, bucket_count=1) if has_lookup_weights else feature
         return CategoricalColumn(counts, parent, is_public=False)
 
-    with create_array_executor(COLUMN_THREAD_COUNT) as executor:
+    with create_column_executor(len(hashed)) as executor:
         columns = list(executor.map(count_values, hashed))
     refined: dict[str, Feature] = {
         feature.column: replace(feature, bucket_count=count)

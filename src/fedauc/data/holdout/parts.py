@@ -315,8 +315,10 @@ def _hash_fraud_rows(table: HashedTable, spec: FeatureSpec) -> Hashes:
 
 def _count_table_copies(table: HashedTable, spec: FeatureSpec) -> int:
     """Valid tables have equal rows too, but the counts of those have no common divisor."""
-    counts = np.unique_counts(table.hash_values(spec.column_names)).counts
-    return int(np.gcd.reduce(counts)) if len(counts) >= MIN_COPIED_ROW_COUNT else 1
+    hashes = np.sort(table.hash_values(spec.column_names))
+    # The counts have the divisors of their running sums, which take less memory to compute.
+    ends = np.flatnonzero(np.append(hashes[1:] != hashes[:-1], True)) + 1
+    return int(np.gcd.reduce(ends)) if len(ends) >= MIN_COPIED_ROW_COUNT else 1
 
 
 def _count_equal_rows(table: HashedTable, spec: FeatureSpec) -> NDArray[np.intp]:

@@ -63,7 +63,9 @@ def require_keys(table: HashedTable, settings: SplitSettings) -> None:
         is_missing = table.hash_ids(column) == UNUSED_ROW_HASH
         table.reject_rows(is_missing, column, "every held-out row needs a value in id_column")
         # Members count the rows of one ID once, so a card's ID would cost them most of their rows.
-        if (id_count := len(np.unique(table.hash_ids(column)))) < MIN_ID_SHARE * len(is_missing):
+        # `np.unique` would build a hash table of 40 bytes per row.
+        id_count = 1 + int(np.count_nonzero(np.diff(np.sort(table.hash_ids(column)))))
+        if id_count < MIN_ID_SHARE * len(is_missing):
             raise DataError(
                 f"id_column must identify one transaction, but {len(is_missing):,} rows have only "
                 f"{id_count:,} values; remove repeated rows, or use split_column for a card's ID",

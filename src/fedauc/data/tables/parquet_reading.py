@@ -1,5 +1,6 @@
 """Decodes the columns of a Parquet file, whichever writer encoded them."""
 
+import math
 from bisect import bisect_right
 from collections.abc import Collection, Iterator, Sequence
 from itertools import accumulate
@@ -15,7 +16,7 @@ from fedauc.data.storage.base import SourceFile
 _MIN_DICTIONARY_GROUP_ROWS = 4096
 _MIN_THREADED_ROWS = 200_000  # A smaller file takes under 50 ms on one thread.
 _MAX_DICTIONARY_SIZE = 1 << 15  # Each batch has a copy of all values of its row group so far.
-_MAX_BUFFER_BYTES = 1 << 27  # Of all columns.
+_BUFFERED_COLUMN_COUNT = 64  # More columns share the buffer bytes of this many.
 _TEXT_TYPE_IDS = {pa.string().id, pa.large_string().id, pa.binary().id}
 
 
@@ -124,13 +125,14 @@ class ParquetReader:
         int96_unit: str = "ns",
         first_row: int = 0,
     ) -> Iterator[pa.RecordBatch]:
+        buffer_bytes = self._file.buffer_bytes // math.ceil(len(names) / _BUFFERED_COLUMN_COUNT)
         with (
             self._file.open() as source,
             pq.ParquetFile(
                 source,
                 metadata=self.metadata,
                 read_dictionary=dictionary_columns,
-                buffer_size=min(self._file.buffer_bytes, _MAX_BUFFER_BYTES // len(names)),
+                buffer_size=buffer_bytes,
                 pre_buffer=False,
                 coerce_int96_timestamp_unit=int96_unit,
                 page_checksum_verification=True,
