@@ -1,12 +1,11 @@
 """A value has one meaning, whichever way a file or an in-memory table represents it."""
 
 import numpy as np
-import pyarrow.compute as pc
 import pytest
 
-from fedauc.api import Predictor, predict_table
+from fedauc.api import predict_table
 from fedauc.data.partitions.loading import count_member_rows
-from tests.client.support import create_basis_model, draw_table
+from tests.client.support import create_basis_model
 from tests.data.support import create_merchant_table, fit_holdout, replace_column
 
 
@@ -31,12 +30,3 @@ def test_hidden_value_has_one_bucket_in_all_unicode_forms(tmp_path, spellings):
     )
     model = create_basis_model(fit_holdout(tmp_path, trained).spec)
     np.testing.assert_array_equal(predict_table(model, other), predict_table(model, trained))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Arrow's cast drops the offset")
-def test_slice_of_a_run_end_encoded_kept_column_has_its_own_rows(tmp_path):
-    table = draw_table(0)
-    predictor = Predictor(create_basis_model(fit_holdout(tmp_path, table).spec))
-    encoded = replace_column(table, "balance", pc.run_end_encode(table["balance"]))
-    actual, expected = (predictor.score_table(rows[5:25], ["balance"]) for rows in (encoded, table))
-    assert actual.to_pydict() == expected.to_pydict()

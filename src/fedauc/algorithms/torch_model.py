@@ -139,6 +139,34 @@ class TorchModel(Model):
         self.signature = ModuleSignature(tuple(self.parameter_shapes.items()), stored_scores)
         self._linear_layers = [m for m in self.module.modules() if isinstance(m, torch.nn.Linear)]
 
+    def require_independent_rows(self) -> None:
+        """A report scores each class as one batch, so such a module could read the labels."""
+        generator = np.random.default_rng(0)
+        weights, rows = self._select_probe() or (
+            self.initialize_weights(0),
+            generator.random((_PROBE_ROW_COUNT, self._input_width), np.float32),
+        )
+        try:
+            scores = self._compute_probe_scores(weights, rows)
+            single_scores = [self._compute_probe_scores(weights, row[None])[0] for row in rows]
+        except MODULE_ERRORS as error:
+            raise ModelError(
+                f"the module from {self._factory_name} must score any count of rows: {error}"
+            ) from error
+        if not np.allclose(scores, single_scores, _ROUNDING_TOLERANCE, _ROUNDING_TOLERANCE):
+            raise ModelError(
+                f"the module from {self._factory_name} gives a row another score alone than in a "
+                "batch; dimension 0 holds unrelated rows, so set batch_first=True in attention "
+                "and recurrent layers, and reduce only over other dimensions"
+            )
+
+    def create_trained_module(self, parameters: dict[str, FloatArray]) -> torch.nn.Module:
+        """Return a new instance, so that `compute_scores` stays an independent check of it."""
+        module = self._create_module(seed=0)
+        state = {name: torch.tensor(value) for name, value in parameters.items()}
+        module.load_state_dict(state, strict=False)  # Buffers keep their initial values.
+        return module
+
     @_use_one_thread()
     def initialize_weights(self, seed: int) -> FloatArray:
         parameters = dict(self._create_module(seed).named_parameters())

@@ -29,9 +29,7 @@ def add_torch_module(
     inputs: str,
 ) -> str:
     assert isinstance(network, TorchModel)
-    state = {name: torch.tensor(value) for name, value in parameters.items()}
-    network.module.load_state_dict(state, strict=False)  # Buffers keep their initial values.
-    exported = _export_module(network.module, spec.input_width)
+    exported = _export_module(network.create_trained_module(parameters), spec.input_width)
     widen_graph(exported)
     verify_module_graph(exported, network, parameters, spec)
     graph = onnx.compose.add_prefix(exported, "module/").graph

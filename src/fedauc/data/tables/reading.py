@@ -16,6 +16,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from fedauc.data.batches.batch import Batch, DecimalMark, convert_to_plain_type
 from fedauc.data.batches.merging import merge_small_batches
@@ -144,6 +145,9 @@ class Table(ABC):
 class MemoryTable(Table):
     def __init__(self, table: pa.Table, path: str = "table") -> None:
         super().__init__(path, table.column_names)
+        for index, column in enumerate(table.columns):
+            if pa.types.is_run_end_encoded(column.type):  # Arrow casts a slice without its offset.
+                table = table.set_column(index, table.field(index).name, pc.run_end_decode(column))
         self._table, self.row_count = table, table.num_rows
 
     def _read_batches(self, selection: Selection) -> Iterator[Batch]:

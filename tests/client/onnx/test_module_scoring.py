@@ -1,12 +1,15 @@
 """A PyTorch module has the same scores in every batch and in ONNX, or is refused."""
 
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 import pytest
 import torch
 from torch import nn
 
+from fedauc.algorithms.factory import add_module_signature
+from fedauc.algorithms.model import ModelSettings
 from fedauc.api import FedaucError, export_onnx, predict_table
 from tests.client import torch_network
 from tests.client.support import create_basis_model, run_onnx_outputs
@@ -47,23 +50,40 @@ def assert_onnx_equals_predict(directory):
     np.testing.assert_allclose(run_onnx_outputs(path, TABLE)["score"], expected, atol=1e-5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe compares two batches")
-def test_module_whose_scores_depend_on_other_rows_is_refused(monkeypatch):
-    monkeypatch.setattr(torch_network, "create_network", RowAttentionNetwork)
-    with suppress(FedaucError):
-        model = create_basis_model(SPEC, module=MODULE)
-        actual = predict_table(model, TABLE[:3], [MODULE])
-        np.testing.assert_allclose(actual, predict_table(model, TABLE, [MODULE])[:3], atol=1e-5)
+class MixingNetwork(nn.Module):
+    def __init__(self, mix_rows, input_width):
+        super().__init__()
+        self.mix_rows, self.output = mix_rows, nn.Linear(input_width, 1)
+
+    def forward(self, rows):
+        return self.output(self.mix_rows(rows))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="export modifies the verified module")
+@pytest.mark.parametrize(
+    "factory",
+    [
+        RowAttentionNetwork,
+        partial(MixingNetwork, lambda rows: rows - rows.mean(0)),
+        partial(MixingNetwork, lambda rows: rows.softmax(0)),
+        partial(MixingNetwork, lambda rows: rows + 0.1 * rows.roll(1, 0)),
+        partial(MixingNetwork, lambda rows: rows / rows.abs().max()),
+        partial(MixingNetwork, lambda rows: rows.cumsum(0)),
+    ],
+)
+def test_job_refuses_a_module_whose_scores_depend_on_other_rows(monkeypatch, factory):
+    monkeypatch.setattr(torch_network, "create_network", factory)
+    with pytest.raises(FedaucError, match="another score alone"):
+        add_module_signature.__wrapped__(ModelSettings(module=MODULE), SPEC.input_width)
+    model = create_basis_model(SPEC, module=MODULE)  # As an earlier release has stored it.
+    assert len(predict_table(model, TABLE, [MODULE])) == len(TABLE)
+
+
 def test_graph_of_a_module_with_a_listed_parameter_is_exact_or_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(torch_network, "create_network", ListedParameterNetwork)
     with suppress(FedaucError):
         assert_onnx_equals_predict(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="scoring replaces the parameters")
 def test_module_with_a_shared_layer_is_exported(tmp_path, monkeypatch):
     monkeypatch.setattr(torch_network, "create_network", create_shared_layer_network)
     try:
