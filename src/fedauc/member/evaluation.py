@@ -136,10 +136,8 @@ class _RowReader:
         # An older ancestor's columns may have left the exports, or the consent.
         older_columns = exclude_columns(row_filter.columns, own_columns + other_columns)
         withheld_columns += consent.list_refused_columns(older_columns)
-        self.columns = exclude_columns(
-            [*spec.column_names, *other_columns, *older_columns], withheld_columns
-        )
         names = [model.label, *other_columns, *older_columns, *filter(None, [spec.id_column])]
+        self.columns = exclude_columns([*spec.column_names, *names[1:]], withheld_columns)
         self._selection = replace(
             select_features(spec, names, converts_all_rows=True),
             optional_columns={*spec.optional_columns, *older_columns},

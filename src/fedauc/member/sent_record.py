@@ -121,9 +121,12 @@ class SentRecord:
             if self._is_durable:
                 os.fdatasync(descriptor)
                 if job_id != self._synced_job_id:
-                    # A named model's directory, and models/, may be new too.
-                    for directory in self._directory, *self._directory.parents[:3]:
-                        with suppress(PermissionError):  # The member did not create that one.
+                    sync_path(self._directory)
+                    sync_path(self._directory.parent)
+                    # A named model's directory and models/ may be new too. For the default model,
+                    # these are outside the member's directory, and may not allow a sync.
+                    for directory in self._directory.parents[1:3]:
+                        with suppress(OSError):
                             sync_path(directory)
                     self._synced_job_id = job_id
         except OSError:
