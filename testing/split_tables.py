@@ -77,6 +77,13 @@ def write_table(path: Path, table: pa.Table | dict[str, Any]) -> Path:
     return path
 
 
+def write_daily_files(directory: Path, table: pa.Table, name: str, delay_days: int = 0) -> None:
+    days = table["event_time"].to_numpy().astype("M8[D]") + delay_days
+    for day in np.unique(days):
+        (directory / f"date={day}").mkdir(parents=True, exist_ok=True)
+        write_table(directory / f"date={day}" / name, table.filter(days == day))
+
+
 def read_table(
     directory: Path,
     table: pa.Table | dict[str, Any],

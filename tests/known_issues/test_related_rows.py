@@ -1,17 +1,23 @@
 """No declared key shows that two rows are related: journal/decisions/trained-row-record.md."""
 
+import numpy as np
 import pyarrow as pa
 import pytest
 
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.holdout.reading import read_holdout
 from fedauc.data.partitions.loading import load_member_rows
 from testing.card_tables import CARD_COLUMNS, ID_COLUMN, create_card_day
 from testing.split_tables import (
     NUMBER_COLUMNS,
     create_table,
+    create_window,
     mark_parts,
     read_table,
     renumber_rows,
     scale_columns,
+    set_column,
+    write_daily_files,
     write_table,
 )
 
@@ -49,3 +55,17 @@ def test_trained_row_whose_id_and_values_have_changed_causes_a_cold_start(tmp_pa
     spec = read_table(tmp_path, create_table(0), id_column=ID_COLUMN).spec
     table = renumber_rows(scale_columns(create_table(0), NUMBER_COLUMNS[:1]), 10**6)
     assert read_table(tmp_path, table, parent_spec=spec, id_column=ID_COLUMN).warm_start_error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory's date is the key")
+def test_late_chargeback_adds_no_legitimate_row_in_a_split_by_directories(tmp_path):
+    write_daily_files(path := tmp_path / "holdout", create_window(100, 20), "rows.parquet")
+    settings = {"id_column": ID_COLUMN, "has_member_rows": True, "reference_fraction": 0.75}
+    spec = read_holdout(path, "label", FeatureSettings(), time_column="date", **settings).spec
+    table, counts = create_window(0, 20), []
+    for delay_days in 0, 1:
+        path = tmp_path / f"member_{delay_days}"
+        write_daily_files(path, set_column(table, "label", np.zeros(len(table), bool)), "a.parquet")
+        write_daily_files(path, table.filter(table["label"]), "b.parquet", delay_days)
+        counts.append(load_member_rows(path, spec, "label", (10**5, 10**5), 0).row_counts[1])
+    assert counts[0] == counts[1]

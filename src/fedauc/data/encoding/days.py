@@ -4,6 +4,7 @@ A timestamp without a zone has the day that it spells.
 """
 
 import re
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -35,9 +36,11 @@ _ORDERED_PATTERNS: dict[DateOrder | None, dict[str, str]] = {
     "day_first": {rf"{_DAY}[-/.]{_MONTH}[-/.]{_SHORT_YEAR}": "%y-%m-%d"},
     "month_first": {rf"{_MONTH}[-/.]{_DAY}[-/.]{_SHORT_YEAR}": "%y-%m-%d"},
 }
+# An offset or else a zone's name follows the time. A name after an offset adds nothing.
 _ZONED_TIME = (
-    r"[T ](?P<hour>\d\d?):(?P<minute>\d\d)(?::[\d.,]+)? ?"
-    r"(?P<zone_hours>[+-]\d\d):?(?P<zone_minutes>\d\d)?\s*$"
+    r"[T :](?P<hour>\d\d?)[:.](?P<minute>\d\d)(?:[:.][\d.,]+)? ?(?P<half>[AaPp][Mm])? ?"
+    r"(?:(?:GMT|UTC)?(?P<zone_hours>[+-]\d\d):?(?P<zone_minutes>\d\d)?(?:[ \[].*)?"
+    r"|\[?(?P<zone_name>[A-Z][A-Za-z_]+/[\w/+-]+)\]?)\s*$"
 )
 _UNIX_SECONDS_RANGE = 1e9, 4e9  # From 2001 to 2096.
 _SECONDS_PER_DAY = 86_400
@@ -74,7 +77,7 @@ def read_days(batch: Batch, column: str, order: DateOrder | None = None) -> NDAr
         fields = (pc.struct_field(matches, name) for name in ("year", "month", "day"))
         dates = pc.binary_join_element_wise(*fields, "-")
         days[rows] = _count_days(pc.strptime(dates, date_format, "s", error_is_null=True))
-    days += _compute_zone_shifts(texts) * (days != MISSING_DAY)
+    days += _compute_zone_shifts(texts, days) * (days != MISSING_DAY)
     if len(rows := np.flatnonzero(days == MISSING_DAY)):
         numbers, (low, high) = batch.take_rows(rows).parse_numbers(column)[0], _UNIX_SECONDS_RANGE
         for unit in (1, 1e3, 1e6, 1e9):
@@ -85,15 +88,30 @@ def read_days(batch: Batch, column: str, order: DateOrder | None = None) -> NDAr
     return days
 
 
-def _compute_zone_shifts(texts: pa.Array) -> NDArray[np.int32]:
-    """Return each text's day in UTC minus the day that it spells."""
+def _compute_zone_shifts(texts: pa.Array, days: NDArray[np.int32]) -> NDArray[np.int32]:
+    """Return each text's day in UTC minus the day that it spells, which `days` has."""
     shifts, matches = np.zeros(len(texts), np.int32), pc.extract_regex(texts, _ZONED_TIME)
+    is_zoned, matches = np.asarray(matches.is_valid()), matches.drop_null()
     hour, minute, zone_hours, zone_minutes = (
-        np.asarray(pc.utf8_lpad(field, 1, "0").cast(pa.float32()))
-        for field in matches.drop_null().flatten()
+        np.asarray(pc.utf8_lpad(matches.field(name), 1, "0").cast(pa.float32()))
+        for name in ("hour", "minute", "zone_hours", "zone_minutes")
     )
-    offsets = 60 * zone_hours + np.copysign(zone_minutes, zone_hours)
-    shifts[np.asarray(matches.is_valid())] = (60 * hour + minute - offsets) // (24 * 60)
+    halves = pc.ascii_lower(matches.field("half"))
+    is_am, is_pm = (np.asarray(pc.equal(halves, half)) for half in ("am", "pm"))
+    minutes = 60 * np.where(is_am | is_pm, hour % 12 + 12 * is_pm, hour) + minute
+    offsets, names = (
+        60 * zone_hours + np.copysign(zone_minutes, zone_hours),
+        matches.field("zone_name"),
+    )
+    for name in filter(None, names.unique().to_pylist()):
+        rows = np.asarray(pc.equal(names, name))
+        seconds = days[is_zoned][rows] * np.int64(_SECONDS_PER_DAY) + 60 * minutes[rows].astype(int)
+        with suppress(pa.ArrowInvalid):  # It is no zone's name.
+            instants = pc.assume_timezone(
+                seconds.astype("M8[s]"), name, ambiguous="earliest", nonexistent="earliest"
+            )
+            offsets[rows] = (seconds - np.asarray(instants.cast(pa.int64()))) / 60
+    shifts[is_zoned] = (minutes - offsets) // (24 * 60)
     return shifts
 
 

@@ -6,12 +6,15 @@ that trained an ancestor at a member. See journal/decisions/reserved-rows.md.
 
 import math
 from collections.abc import Collection
+from typing import get_args
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fedauc.data.batches.batch import Batch
 from fedauc.data.errors import DataError
-from fedauc.data.features.split import UNUSED_ROW_HASH, SplitRule, mark_reference_rows
+from fedauc.data.features.split import UNUSED_ROW_HASH, DateOrder, SplitRule, mark_reference_rows
 from fedauc.data.splitting.row_hashes import Mask, hash_rows
 
 
@@ -44,9 +47,21 @@ class ReservedRowFilter:
         hashes = hash_rows(batch, self._rule, self._table_columns)
         has_key = hashes != UNUSED_ROW_HASH
         self._has_keys |= bool(has_key.any())
+        self._reject_other_date_order(batch, np.flatnonzero(~has_key))
         (rows,) = (has_key & mark_reference_rows(hashes, self._fraction)).nonzero()
         self.has_reserved_rows |= len(rows) < len(batch)
         return batch.take_rows(rows), labels[rows]
+
+    def _reject_other_date_order(self, batch: Batch, undated_rows: NDArray[np.intp]) -> None:
+        """The file's other dates would have the wrong day, so reserved rows would train."""
+        if not ((order := self._rule.date_order) and len(undated_rows)):
+            return
+        (other_order,) = set(get_args(DateOrder)) - {order}
+        rule, batch = replace(self._rule, date_order=other_order), batch.take_rows(undated_rows)
+        if (hash_rows(batch, rule, self._table_columns) != UNUSED_ROW_HASH).any():
+            first = "day" if order == "day_first" else "month"
+            reason = f"the held-out table's dates have the {first} first; write 2026-03-31"
+            raise DataError(reason, batch.path, column=rule.time_column)
 
     def require_keys(self, path: str) -> None:
         if self.has_reserved_rows and not self._has_keys:

@@ -6,6 +6,7 @@ The alternatives and their measurements are in journal/decisions/declared-row-id
 
 import logging
 from dataclasses import dataclass
+from pathlib import Path
 from typing import get_args
 
 import numpy as np
@@ -21,6 +22,7 @@ from fedauc.data.splitting.row_hashes import (
     exclude_columns,
 )
 from fedauc.data.splitting.trained_rows import RowIdentityError, get_stored_split
+from fedauc.data.storage.hive import parse_partitions
 
 logger = logging.getLogger(__name__)
 
@@ -132,7 +134,7 @@ def create_rule(
     if settings.time_column:
         day_rule = _create_day_rule(table, settings.time_column, fraction)
     elif fraction and not rule.split_column:
-        day_rule = _find_day_rule(table, fraction, spec)
+        day_rule = _find_day_rule(table, fraction, spec, promoted)
     if day_rule:
         rule = replace(rule, time_column=day_rule.time_column, date_order=day_rule.date_order)
     if max(table.compute_class_shares(table.mark_selected_rows(rule))) == 1:
@@ -157,11 +159,17 @@ def require_identity(table: HashedTable, settings: SplitSettings, split: Split) 
         )
 
 
-def _find_day_rule(table: HashedTable, fraction: float, spec: FeatureSpec) -> SplitRule | None:
+def _find_day_rule(
+    table: HashedTable, fraction: float, spec: FeatureSpec, promoted: FeatureSpec | None
+) -> SplitRule | None:
     """Select the timestamp with the shortest range, among those whose days divide the table evenly.
 
-    The dates of accounts and customers have longer ranges than those of the transactions.
+    The dates of accounts and customers have longer ranges than those of the transactions. Of equal
+    ranges, a directory's date comes last, because it is not that of a chargeback's transaction. But
+    a column that members already apply comes first, because they may lack the others.
     """
+    directory_columns = parse_partitions(Path(table.batches[0].path).parts[:-1])
+    member_column = promoted and promoted.member_rule and promoted.member_rule.time_column
     max_error, day_ranges = MAX_SHARE_ERROR * min(fraction, 1 - fraction), {}
     unread_columns = []
     for column in exclude_columns(table.batches[0].cells.column_names, spec.column_names):
@@ -174,7 +182,8 @@ def _find_day_rule(table: HashedTable, fraction: float, spec: FeatureSpec) -> Sp
         if has_undated_rows:
             unread_columns += [column] * is_timestamp
         elif day_count >= MIN_DAY_COUNT and all(abs(s - fraction) <= max_error for s in shares):
-            day_ranges[rule] = day_range, normalize_column_name(column)
+            rank = column != member_column, not exclude_columns([column], directory_columns)
+            day_ranges[rule] = day_range, rank, normalize_column_name(column)
     if unread_columns and not day_ranges:
         logger.warning(
             "column %r: some cells have no readable date, so related rows can be in both parts of "

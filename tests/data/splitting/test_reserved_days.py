@@ -12,7 +12,13 @@ from fedauc.data.features.spec import FeatureSettings
 from fedauc.data.holdout.reading import read_holdout
 from fedauc.data.partitions.loading import load_member_rows
 from testing.card_tables import ID_COLUMN
-from testing.split_tables import create_window, read_table, set_column, write_table
+from testing.split_tables import (
+    create_window,
+    read_table,
+    set_column,
+    write_daily_files,
+    write_table,
+)
 
 SETTINGS = {"id_column": ID_COLUMN, "has_member_rows": True, "reference_fraction": 0.75}
 HOLDOUT_TABLE, MEMBER_TABLE = create_window(100, 20), create_window(0, 20)
@@ -34,14 +40,6 @@ def assert_equal_counts_or_refusal(directory, spec, table):
         assert count_trained_rows(write_table(directory / "text.parquet", table), spec) == expected
 
 
-def write_daily_files(directory, table, name, delay_days=0):
-    days = table["event_time"].to_numpy().astype("M8[D]") + delay_days
-    for day in np.unique(days):
-        (directory / f"date={day}").mkdir(parents=True, exist_ok=True)
-        write_table(directory / f"date={day}" / name, table.filter(days == day))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory's date is the key")
 def test_chargeback_in_a_later_directory_has_the_day_of_its_transaction(tmp_path):
     write_daily_files(tmp_path / "holdout", HOLDOUT_TABLE, "rows.parquet")
     spec = read_holdout(tmp_path / "holdout", "label", FeatureSettings(), **SETTINGS).spec
@@ -54,7 +52,13 @@ def test_chargeback_in_a_later_directory_has_the_day_of_its_transaction(tmp_path
     assert count_trained_rows(tmp_path / "late", spec) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a final offset is parsed")
+def test_cold_start_keeps_the_column_that_members_already_apply(tmp_path):
+    write_daily_files(path := tmp_path / "holdout", HOLDOUT_TABLE, "rows.parquet")
+    spec = read_holdout(path, "label", FeatureSettings(), time_column="date", **SETTINGS).spec
+    later = read_holdout(path, "label", FeatureSettings(), promoted_spec=spec, **SETTINGS).spec
+    assert later.member_rule == spec.member_rule
+
+
 @pytest.mark.parametrize(
     "pattern",
     [
@@ -71,7 +75,6 @@ def test_timestamp_with_a_zone_has_its_day_in_utc(tmp_path, pattern):
     assert_equal_counts_or_refusal(tmp_path, spec, table)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="members use the table's date_order")
 def test_member_with_the_other_date_order_loses_no_row(tmp_path):
     spec = read_table(tmp_path, format_times(HOLDOUT_TABLE, "%d/%m/%Y"), **SETTINGS).spec
     assert_equal_counts_or_refusal(tmp_path, spec, format_times(MEMBER_TABLE, "%m/%d/%y"))
