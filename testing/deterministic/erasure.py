@@ -6,19 +6,19 @@ from testing.deterministic.scheduler import ViolationError
 
 TABLE_PREFIX = b"table"
 _REQUEST_INTERVAL_SECONDS = 0.1
+_LATER_ENTRY_COUNT = 12
 
 
-def is_table(head: bytes) -> bool:
-    return head.startswith(TABLE_PREFIX)
+def is_table(head: bytes) -> bool | None:
+    return head.startswith(TABLE_PREFIX) or None
 
 
 class ErasureWorkload(LogWorkload):
     def __init__(self, cluster: Cluster) -> None:
         super().__init__(cluster)
-        self._last_index = 0
-        cluster.checker.may_be_erased = lambda index, data: (
-            index <= self._last_index and is_table(data)
-        )
+        self._last_index, self._later_indexes = 0, frozenset[int]()
+        self._is_request_final = False
+        cluster.checker.may_be_erased = self._is_requested
         self._request_erasure()
 
     def create_entry(self) -> bytes:
@@ -29,33 +29,54 @@ class ErasureWorkload(LogWorkload):
 
     def check_results(self) -> None:
         cluster = self._cluster
-        self._last_index = len(cluster.checker.committed)
+        self._extend_request()
+        self._is_request_final = True
 
         def is_erased() -> bool:
             statuses = [process.log.get_status() for process in cluster.processes.values()]
-            indexes = [status.erased_index for status in statuses]
-            if cluster.archives:
-                indexes.append(max(status.archive_erased_index for status in statuses))
-            return min(indexes) >= self._last_index
+            is_archive_erased = not cluster.archives or any(
+                item.role == "leader"
+                and item.archive_erased_index >= self._last_index
+                and not item.archive_unerased_count
+                for item in statuses
+            )
+            return is_archive_erased and all(
+                item.erased_index >= self._last_index and not item.unerased_count
+                for item in statuses
+            )
 
+        self._send_request()
         self._scheduler.run_until(is_erased, "the erasure")
         files = [item for disk in cluster.disks for item in disk.copy_durable_contents().values()]
         files += [
             item for archive in cluster.archives.values() for item in archive.objects.values()
         ]
         content = b"".join(files)
-        for index, entry in enumerate(cluster.checker.committed[: self._last_index], 1):
-            if is_table(entry.data):
+        for index, entry in enumerate(cluster.checker.committed, 1):
+            if self._is_requested(index, entry.data):
                 cluster.counts["erased entry"] += 1
                 if any(part in content for part in (entry.data[:24], entry.data[-24:])):
                     raise ViolationError(f"entry {index} is not erased everywhere")
         super().check_results()
 
-    def _request_erasure(self) -> None:
-        """A restarted process gets the request again, as it does from its replicated state."""
-        if self._scheduler.draw_boolean(0.2):
-            self._last_index = max(self._last_index, len(self._cluster.checker.committed))
+    def _is_requested(self, index: int, data: bytes) -> bool:
+        return (index <= self._last_index or index in self._later_indexes) and bool(is_table(data))
+
+    def _extend_request(self) -> None:
+        """Request all but the newest entries, and two thirds of those."""
+        entry_count = len(self._cluster.checker.committed)
+        self._last_index = max(self._last_index, entry_count - _LATER_ENTRY_COUNT, 1)
+        indexes = range(self._last_index + 1, entry_count + 1)
+        self._later_indexes = frozenset(index for index in indexes if index % 3)
+
+    def _send_request(self) -> None:
         for process in self._cluster.processes.values():
             if self._last_index:
-                process.log.erase_entries(self._last_index, is_table)
+                process.log.erase_entries(self._last_index, is_table, self._later_indexes)
+
+    def _request_erasure(self) -> None:
+        """A restarted process gets the request again, as it does from its replicated state."""
+        if self._scheduler.draw_boolean(0.2) and not self._is_request_final:
+            self._extend_request()
+        self._send_request()
         self._scheduler.call_later(_REQUEST_INTERVAL_SECONDS, self._request_erasure)

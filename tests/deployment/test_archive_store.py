@@ -89,6 +89,15 @@ def test_replacement_removes_the_copy_that_a_crashed_writer_has_left(tmp_path):
     assert [path.name for path in paths] == [f".{2:016d}.ab.tmp"]
 
 
+def test_replacement_removes_temporary_files_of_reused_and_of_lost_indexes(tmp_path):
+    (store := ArchiveStore(str(tmp_path))).initialize("cluster")
+    store.create_object(1, b"generation")
+    for index in 1, 9:
+        (tmp_path / f"entries/.{index:016d}.ab.tmp").write_bytes(b"row")
+    store.replace_objects({0: b"progress"})
+    assert not list((tmp_path / "entries").glob(".*"))
+
+
 def test_one_of_several_concurrent_writers_creates_each_object(store, url):
     writers, barrier = [ArchiveStore(url) for _ in range(4)], threading.Barrier(4, timeout=120)
     object_count = 1 if url.startswith("s3") else 50  # SeaweedFS polls a held lock once a second.

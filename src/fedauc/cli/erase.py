@@ -50,7 +50,7 @@ def erase_tables(
         if not erasure.before:
             print("no held-out table has been erased")
             return
-        details = _wait_for_replicas(cluster, erasure.last_index, timeout)
+        details = _wait_for_replicas(cluster, erasure.record_index, timeout)
     print_table(
         ["replica", "erasure"], [[key, item or "complete"] for key, item in details.items()]
     )
@@ -71,7 +71,7 @@ def _parse_days(text: str) -> float | None:
 
 
 def _wait_for_replicas(
-    cluster: "Cluster", last_index: int, timeout_seconds: float
+    cluster: "Cluster", record_index: int, timeout_seconds: float
 ) -> dict[int, str]:
     """Return what each replica still has to do, by replica ID."""
     deadline, previous_indexes = 0.0, None
@@ -79,18 +79,22 @@ def _wait_for_replicas(
         statuses = cluster.get_replica_statuses()
         answers = [item for item in statuses if not isinstance(item, str)]
         has_leader = any(item.is_serving for item in answers)
-        if (indexes := [item.erasure.erased_index for item in answers]) != previous_indexes:
+        indexes = [
+            (item.erasure.erased_index, item.log.unerased_count, item.log.archive_unerased_count)
+            for item in answers
+        ]
+        if indexes != previous_indexes:
             deadline, previous_indexes = time.monotonic() + timeout_seconds, indexes
         default = "" if has_leader else "waiting for a leader, which confirms the archive"
-        details = [_describe_remainder(item, last_index) or default for item in statuses]
+        details = [_describe_remainder(item, record_index) or default for item in statuses]
         if not any(details) or time.monotonic() >= deadline:
             return dict(zip(cluster.get_generation().replica_ids, details, strict=True))
         time.sleep(POLL_SECONDS)
 
 
-def _describe_remainder(status: "ReplicaStatus | str", last_index: int) -> str:
+def _describe_remainder(status: "ReplicaStatus | str", record_index: int) -> str:
     if isinstance(status, str):
         return f"unreachable, and erases when it returns: {status}"
-    if status.erasure.last_index < last_index:
+    if status.erasure.record_index < record_index:
         return status.log.detail or "catching up"
     return status.erasure.detail

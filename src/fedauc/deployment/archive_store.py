@@ -203,7 +203,7 @@ class _DirectoryBackend:
 
     def replace_objects(self, contents: dict[str, bytes]) -> None:
         for path in (self._directory / ENTRY_DIRECTORY).glob(".*.tmp"):  # Of a crashed writer.
-            if f"{ENTRY_DIRECTORY}/{path.name.split('.')[1]}" in contents:
+            if not self._is_next_entry(path.name.split(".")[1]):
                 path.unlink(missing_ok=True)
         for name, content in contents.items():
             with _write_temporary_file(self._directory / name, content) as temporary_path:
@@ -217,6 +217,12 @@ class _DirectoryBackend:
 
     def list_entry_names(self) -> list[str]:
         return [path.name for path in (self._directory / ENTRY_DIRECTORY).iterdir()]
+
+    def _is_next_entry(self, name: str) -> bool:
+        """Return whether the leader may be creating this entry. It creates them in order."""
+        if not name.isdecimal() or (self._directory / _format_name(int(name))).exists():
+            return False
+        return (self._directory / _format_name(int(name) - 1)).exists()
 
 
 class _S3Backend:

@@ -208,6 +208,7 @@ class Erasure(msgspec.Struct, frozen=True):
     last_index: int = 0
     before: float = 0.0  # Unix time. The entries up to `last_index` are those from before it.
     retention_days: float | None = None
+    record_index: int = 0  # Of the newest erasure's log record.
 
 
 class ErasureProgress(msgspec.Struct, frozen=True):
@@ -216,6 +217,7 @@ class ErasureProgress(msgspec.Struct, frozen=True):
     last_index: int = 0  # Of the `Erasure` that it has applied.
     erased_index: int = 0
     detail: str = ""  # Empty if nothing remains to be erased.
+    record_index: int = 0  # Of the `Erasure` that it has applied.
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):
@@ -505,10 +507,11 @@ class EraseTables(ConditionalRequest, frozen=True):
     """Returns `Erasure` once it is committed. Each replica then erases by itself."""
 
     before: Annotated[float, msgspec.Meta(gt=0)]  # Unix time.
+    sent_at: float | None = None  # By the sender's clock, which `before` refers to.
 
 
 class SetRetention(ConditionalRequest, frozen=True):
-    """Returns `Erasure`."""
+    """Returns `Erasure`, once the erasure of the tables that have expired is committed too."""
 
     days: Annotated[float, msgspec.Meta(gt=0, le=MAX_RETENTION_DAYS)] | None
 

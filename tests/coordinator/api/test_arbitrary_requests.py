@@ -65,7 +65,7 @@ def test_replica_serves_and_restarts_after_any_request(seed, monkeypatch):
     async def run_requests():
         client, random = RecordingClient(), Random(seed)
         system = client.system
-        system.log.erase_entries = lambda last_index, is_erasable: None
+        system.log.erase_entries = lambda *arguments: None
         client.api._reports = JobReports(system.coordinator)
         for _ in range(100):
             if not client.state.chunk_indexes.keys() >= set(client.first_job.chunk_digests):

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 from datetime import UTC, datetime
 
 import pyarrow.parquet as pq
@@ -120,10 +121,11 @@ def test_jobs_keep_their_tables_until_they_end_and_retention_needs_no_command(tm
 
         runbook.run_job()
         wait_until(lambda: list_files_with_rows(tmp_path, rows))
+        time.sleep(1)  # The table is then older than the period.
         assert "period: 1e-05 days" in runbook.run_command(
             "erase", "--retention-days", 1e-5, "--timeout", 120
         )
-        wait_until(lambda: not list_files_with_rows(tmp_path, rows))
+        assert list_files_with_rows(tmp_path, rows) == []
         assert "period: none" in runbook.run_command(
             "erase", "--retention-days", "none", "--timeout", 120
         )

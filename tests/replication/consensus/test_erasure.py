@@ -11,6 +11,7 @@ from fedauc.replication.contract.filesystem import StorageError, lock_directory
 from fedauc.replication.generations.retired_logs import erase_retired_logs
 from fedauc.replication.storage.offline import ReadOnlyLog, open_log_read_only
 from fedauc.replication.storage.store import LogStore, StoreLimits
+from fedauc.rounds.state.records import ChunkStored, RetentionSet, encode_record, is_chunk_entry
 from testing.deterministic.erasure import is_table
 from testing.deterministic.schedule import run_schedule
 from tests.replication.stores import create_store, flush_store, open_store
@@ -99,6 +100,28 @@ def test_entry_that_damage_makes_look_erasable_is_kept():
     store.repair_part(3, "data", ENTRIES[2])
     erase_store(store)
     assert read_log(ReadOnlyLog(disk)) == ERASED_ENTRIES
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_erasure_confirms_no_chunk_record_that_damage_hides(seed):
+    def erase_chunks():
+        for _ in range(3):
+            advance_erasure(store, 2, is_chunk_entry, frozenset([4]))
+            flush_store(store)
+
+    random, chunk = Random(seed), encode_record(ChunkStored(ROW * 100))
+    disk, store = create_store()
+    fill_store(store, [b"", chunk, encode_record(RetentionSet(1.0)), chunk])
+    store = open_store(disk)  # Its cache is empty.
+    first_index, record = store.locate_record(index := random.choice([2, 4]))
+    name, offset = records.get_segment_name(first_index), record.data_offset + random.randrange(18)
+    disk.damage_file(name, (offset, random.choice([bytes(20), random.randbytes(2), b"\xc1erased"])))
+    erase_chunks()
+    assert (store.get_erased_index(), store.get_erased_later_indexes()) != (2, {4})
+    store.repair_part(index, "data", chunk)
+    erase_chunks()
+    assert (store.get_erased_index(), store.get_erased_later_indexes()) == (2, {4})
+    assert not has_row(disk)
 
 
 def test_data_that_a_repair_brings_back_is_erased_again():
@@ -194,6 +217,19 @@ def test_archive_that_is_refilled_with_the_data_is_erased_again():
     cluster.start_replica(0)
     cluster.commit_entry(b"version")
     erase_everywhere(cluster, [0], index)
+    wait_for_archive(cluster, index)
+
+
+def test_table_is_erased_after_a_restore_from_a_shortened_archive():
+    cluster = ScriptedCluster(1, archive_url=URL)
+    last_index = cluster.commit_entry(b"version")
+    cluster.stop_machines([0])
+    archive.replace_entries(cluster.archives[URL], [], erased_index=last_index + 50)
+    cluster.force_generation(machine_indexes := cluster.start_machines([0]), URL)
+    index = cluster.commit_entry(TABLE)
+    assert archive.read_erased_index(cluster.archives[URL]) < index
+    cluster.checker.may_be_erased = lambda _, data: is_table(data)
+    erase_everywhere(cluster, machine_indexes, index)
     wait_for_archive(cluster, index)
 
 

@@ -192,6 +192,10 @@ def test_only_a_trial_without_a_quorum_soon_yields_to_a_daily_job(
     system.run_until_idle(2)
     assert get_job(system, 1).state == expected_state
     assert get_job(system, 2).has_started == ("yielded to job 2" in get_job(system, 1).reason)
+    events = [item for item in system.coordinator.state.audit_events if item.action == "cancel"]
+    assert [(item.role, item.name, item.time is None) for item in events] == [
+        ("replica", "0", False)
+    ] * (expected_state == "cancelled")
 
 
 def test_trial_whose_connected_members_send_nothing_yields_later(system):

@@ -4,6 +4,7 @@ import asyncio
 import importlib
 import logging
 import sys
+import time
 import uuid
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager
@@ -74,7 +75,9 @@ class AsyncCluster:
     async def erase_tables(self, before: datetime) -> api.Erasure:
         if (timestamp := _get_timestamp(before)) <= 0:
             raise RequestError(f"before must be later than 1970-01-01, got {before.isoformat()}")
-        return await self._call_leader(api.EraseTables(timestamp), api.Erasure)
+        return await self._connection.call_conditionally(
+            lambda: api.EraseTables(timestamp, time.time()), api.Erasure
+        )
 
     async def set_retention(self, days: float | None) -> api.Erasure:
         if days is not None and not 0 < days <= api.MAX_RETENTION_DAYS:

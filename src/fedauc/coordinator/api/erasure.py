@@ -1,31 +1,32 @@
-"""Turns a date into the log index up to which held-out tables are erased, and tracks the result.
+"""Turns a date into the chunks that are erased, and tracks the result.
 
-The log's own erasure is in `fedauc.replication.consensus.erasure`. Dates use the leader's clock.
+`fedauc.rounds.state.table_history` selects them, and `fedauc.replication.consensus.erasure` erases.
 """
 
 import asyncio
 import logging
+import math
 import time
-from bisect import bisect_left
-from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
 
+from msgspec.structs import replace
+
+from fedauc.coordinator.api.leader_log import LeaderLog, NotLeaderError
+from fedauc.deployment.config import ReplicaConfig
 from fedauc.errors import FedaucError
 from fedauc.process import run_concurrently
-from fedauc.protocol.audit import Author
-from fedauc.protocol.operator_messages import ErasureProgress
-from fedauc.replication.contract.interface import EntryUnavailableError, ReplicatedLog
+from fedauc.protocol.operator_messages import EraseTables, ErasureProgress
+from fedauc.replication.contract.interface import ReplicatedLog
 from fedauc.replication.generations.retired_logs import erase_retired_logs
 from fedauc.rounds.replica.coordinator import Coordinator
-from fedauc.rounds.state.records import (
-    JobDescription,
-    TablesErased,
-    VersionRecord,
-    decode_record,
-    is_chunk_entry,
-)
+from fedauc.rounds.state.records import TablesErased, is_chunk_entry
 from fedauc.rounds.state.replicated_state import ClusterState
+from fedauc.rounds.state.table_history import (
+    CLOCK_TOLERANCE_SECONDS,
+    StoredChunk,
+    find_last_old_index,
+    select_erased_chunks,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -34,27 +35,33 @@ MAX_RETENTION_INTERVAL_SECONDS = 3600.0
 RETRY_SECONDS = 5.0
 
 
-def create_erasure_record(log: ReplicatedLog, state: ClusterState, before: float) -> TablesErased:
-    """May raise `EntryUnavailableError`."""
-    now = time.time()
+def create_requested_erasure(state: ClusterState, request: EraseTables, now: float) -> TablesErased:
+    """The recorded times are compared with the later of the sender's and this clock's date."""
+    sent_at = now if request.sent_at is None else request.sent_at
+    before = math.inf if request.before >= sent_at else request.before
+    if now > sent_at + CLOCK_TOLERANCE_SECONDS:
+        before += now - sent_at
+    record, _ = create_erasure_record(state, before, now)
+    return replace(record, before=min(request.before, sent_at))
 
-    def find_time(first_index: int) -> float:
-        """An entry without a time is at most as old as the next one that has one."""
-        for index in range(first_index, state.applied_index + 1):
-            record = decode_record(log.read_entry(index))
-            if record and record.author:
-                return record.author.requested_at
-            if isinstance(record, JobDescription):
-                return record.submitted_at
-            if isinstance(record, VersionRecord):
-                return record.created_at
-        return now
 
-    erased_index = state.erasure.last_index
-    indexes = range(erased_index + 1, state.applied_index + 1)
-    return TablesErased(
-        erased_index + bisect_left(indexes, before, key=find_time), min(before, now)
-    )
+def create_erasure_record(
+    state: ClusterState, before: float, now: float
+) -> tuple[TablesErased, set[int]]:
+    """Return the record, and the indexes of the chunks that it adds to the earlier erasures."""
+    events, erased_index = list(state.table_events), state.erasure.last_index
+    chunks = [item for item in events if isinstance(item, StoredChunk)]
+    times = {item.log_index: item.uploaded_at for item in chunks}
+    times |= {item.log_index: item.time for item in state.audit_events}
+    times[state.applied_index + 1] = now
+    known_times = {key: item for key, item in times.items() if item and key > erased_index}
+    last_old_index = find_last_old_index(known_times, before)
+    indexes = select_erased_chunks(events, last_old_index)
+    new_indexes = {*known_times, *(item.log_index for item in chunks)} - indexes
+    end_index = min((key for key in new_indexes if key > last_old_index), default=max(times))
+    last_index = end_index - 1 if last_old_index else erased_index
+    later_indexes = sorted(index for index in indexes if index > last_index)
+    return TablesErased(last_index, before, later_indexes), indexes
 
 
 class Eraser:
@@ -62,46 +69,62 @@ class Eraser:
 
     def __init__(
         self,
+        config: ReplicaConfig,
         coordinator: Coordinator,
         log: ReplicatedLog,
-        log_directory: Path,
+        leader_log: LeaderLog,
         has_archive: bool,
-        create_author: Callable[[], Author],
     ) -> None:
         self._coordinator, self._state, self._log = coordinator, coordinator.state, log
-        self._log_directory, self._has_archive = log_directory, has_archive
-        self._create_author = create_author
-        self._retired_log_detail = "checking for retired logs"
+        self._config, self._leader_log, self._has_archive = config, leader_log, has_archive
+        self._retired_log_error = ""
+        self._retired_record_index = 0  # Of the erasure after which they were last checked.
 
     def get_progress(self) -> ErasureProgress:
         erasure, status = self._state.erasure, self._log.get_status()
-        index, detail = status.erased_index, status.detail or "erasing its log"
-        if index >= erasure.last_index and self._has_archive and status.role == "leader":
-            index, detail = (
-                status.archive_erased_index,
-                status.erasure_error or "erasing the archive",
-            )
+        index, detail = status.erased_index, ""
         if job_ids := self._state.list_erasure_blockers():
             detail = f"waiting for the end of job {job_ids[0]}, which uses an earlier table"
-        elif index >= erasure.last_index:
-            detail = self._retired_log_detail if erasure.last_index else ""
-        return ErasureProgress(erasure.last_index, index, detail)
+        elif index < erasure.last_index or status.unerased_count:
+            detail = status.detail or "erasing its log"
+        elif self._has_archive and status.role == "leader":
+            index = status.archive_erased_index
+            if index < erasure.last_index or status.archive_unerased_count:
+                detail = status.erasure_error or "erasing the archive"
+        if not detail and self._retired_record_index < erasure.record_index:
+            detail = self._retired_log_error or "checking for retired logs"
+        return ErasureProgress(erasure.last_index, index, detail, erasure.record_index)
 
     async def run(self) -> None:
-        await run_concurrently(self._erase_retired_logs(), self._apply_retention())
+        await run_concurrently(self._erase_retired_logs(), self._check_retention())
+
+    async def apply_retention(self) -> None:
+        """Commit the erasure of the tables that have expired. Raises `NotLeaderError`."""
+        state, leader_log = self._state, self._leader_log
+        await leader_log.wait_for_pending_changes()
+        leader_log.require_leadership()
+        if (days := state.erasure.retention_days) is None:
+            return
+        now = time.time()
+        record, indexes = create_erasure_record(state, now - days * 86400, now)
+        if indexes:
+            index = leader_log.propose_record(record, self._config.credentials.identity)
+            logger.info("erasing the held-out tables up to log entry %d", record.last_index)
+            await leader_log.wait_until(lambda: state.applied_index >= index)
 
     async def _erase_retired_logs(self) -> None:
-        while not self._state.erasure.last_index:
+        directory = self._config.log_directory
+        while True:
             await asyncio.sleep(POLL_SECONDS)
-        while self._retired_log_detail:
-            try:
-                await asyncio.to_thread(erase_retired_logs, self._log_directory, is_chunk_entry)
-                self._retired_log_detail = ""
-            except FedaucError as error:
-                self._retired_log_detail = str(error)
-                await asyncio.sleep(RETRY_SECONDS)
+            if (record_index := self._state.erasure.record_index) > self._retired_record_index:
+                try:
+                    await asyncio.to_thread(erase_retired_logs, directory, is_chunk_entry)
+                    self._retired_record_index, self._retired_log_error = record_index, ""
+                except FedaucError as error:
+                    self._retired_log_error = str(error)
+                    await asyncio.sleep(RETRY_SECONDS)
 
-    async def _apply_retention(self) -> None:
+    async def _check_retention(self) -> None:
         check_time, checked_days = 0.0, None
         while True:
             await asyncio.sleep(POLL_SECONDS)
@@ -109,23 +132,7 @@ class Eraser:
             if days is None or not self._coordinator.is_serving():
                 continue
             if days != checked_days or time.monotonic() >= check_time:
-                with suppress(EntryUnavailableError):
-                    await self._erase_expired_tables(days * 86400)
-                interval_seconds = min(days * 3600, MAX_RETENTION_INTERVAL_SECONDS)
-                check_time, checked_days = time.monotonic() + interval_seconds, days
-
-    async def _erase_expired_tables(self, retention_seconds: float) -> None:
-        erasure = self._state.erasure
-        record = create_erasure_record(self._log, self._state, time.time() - retention_seconds)
-        for index in range(erasure.last_index + 1, record.last_index + 1):
-            if is_chunk_entry(self._log.read_entry(index)):
-                break
-            await asyncio.sleep(0)  # Reading old versions must not delay a round.
-        else:
-            return
-        if self._coordinator.is_serving() and self._state.erasure == erasure:
-            author = self._create_author()
-            self._coordinator.propose_record(
-                TablesErased(record.last_index, record.before, author=author)
-            )
-            logger.info("erasing the held-out tables up to log entry %d", record.last_index)
+                with suppress(NotLeaderError):
+                    await self.apply_retention()
+                    interval_seconds = min(days * 3600, MAX_RETENTION_INTERVAL_SECONDS)
+                    check_time, checked_days = time.monotonic() + interval_seconds, days

@@ -4,13 +4,14 @@ import asyncio
 import logging
 import time
 from bisect import bisect_right
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import msgspec
 
-from fedauc.coordinator.api.erasure import create_erasure_record
+from fedauc.coordinator.api.erasure import create_requested_erasure
 from fedauc.coordinator.api.job_reports import JobReports
 from fedauc.coordinator.api.leader_log import LeaderLog, NotLeaderError, create_author
 from fedauc.coordinator.api.permissions import PermissionDeniedError, require_permission
@@ -86,6 +87,7 @@ class OperatorApi:
     ) -> None:
         # By request type, for those that need no replicated state.
         self.handlers: dict[type, Callable[[Any], object]] = {}
+        self.apply_retention: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
         self._coordinator = coordinator
         self._state = coordinator.state
         self._reports = reports
@@ -224,13 +226,14 @@ class OperatorApi:
                 return await self._promote_version(request, operator)
             case api.ListAuditEvents():
                 return self._list_audit_events(request)
-            case api.EraseTables(before):
-                record = create_erasure_record(self._log, state, before)
+            case api.EraseTables():
+                record = create_requested_erasure(state, request, time.time())
                 await self.leader_log.commit_change(request, record, operator)
                 return state.erasure
             case api.SetRetention(days):
                 if days != state.erasure.retention_days:
                     await self.leader_log.commit_change(request, RetentionSet(days), operator)
+                await self.apply_retention()
                 return state.erasure
             case api.GetErasure():
                 return state.erasure

@@ -13,12 +13,13 @@ from fedauc.files import write_private_file
 from fedauc.protocol.audit import AuditEvent
 from fedauc.rounds.state.records import compute_digest
 from fedauc.rounds.state.replicated_state import ClusterState, decode_state, encode_state
+from fedauc.rounds.state.table_history import TableEvent
 
 logger = logging.getLogger(__name__)
 
 # A field that the writer lacked would decode to its default, not to what the log determines.
 _SCHEMA = msgspec.json.schema(
-    tuple[ClusterState, AuditEvent], schema_hook=lambda _: {"type": "array"}
+    tuple[ClusterState, AuditEvent, TableEvent], schema_hook=lambda _: {"type": "array"}
 )
 _SCHEMA_DIGEST = compute_digest(msgspec.json.encode(_SCHEMA))
 _HEADER = b"fedauc checkpoint %s %s\n" % (__version__.encode(), _SCHEMA_DIGEST.hex().encode())

@@ -133,9 +133,9 @@ def replace_entries(store: ArchiveStore, entries: list[ArchivedEntry], erased_in
 
 
 def prepare_writes(store: ArchiveStore, estimate: int) -> int:
-    """Return the last index. An archive that has lost entries may be refilled with their data."""
+    """Return the last index. The indexes after it may be filled with data, whatever was erased."""
     last_index = find_last_index(store, estimate)
-    if last_index < estimate and read_erased_index(store) > last_index:
+    if read_erased_index(store) > last_index:
         replace_entries(store, [], last_index)
     return last_index
 

@@ -15,6 +15,8 @@ MAX_ENTRY_BYTES = 14 << 20
 
 Role = Literal["sealed", "learner", "recovering", "follower", "candidate", "leader"]
 DirectoryRole = Literal["sealed", "learner", "voter"]
+# Takes at least an entry's first 64 bytes. Returns None if it does not recognize them.
+EntrySelector = Callable[[bytes], bool | None]
 
 
 class LogUsageError(FedaucError):
@@ -38,6 +40,9 @@ class LogStatus(msgspec.Struct, frozen=True):
     erased_index: int = 0
     archive_erased_index: int = 0
     erasure_error: str = ""
+    # How many of its `later_indexes` remain in its own log, and in a leader's archive.
+    unerased_count: int = 0
+    archive_unerased_count: int = 0
 
 
 class DirectoryReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -89,11 +94,16 @@ class ReplicatedLog(Protocol):
     def read_entry(self, index: int) -> bytes:
         """Return a committed entry. A term or a generation starts with an empty one."""
 
-    def erase_entries(self, last_index: int, is_erasable: Callable[[bytes], bool]) -> None:
-        """Start to erase the committed entries up to `last_index` that `is_erasable` selects.
+    def erase_entries(
+        self,
+        last_index: int,
+        is_erasable: EntrySelector,
+        later_indexes: frozenset[int] = frozenset(),
+    ) -> None:
+        """Start to erase the committed entries up to `last_index` and at `later_indexes`.
 
-        They then read as empty, on a replica that copies them too. `is_erasable` may get only the
-        first 64 bytes of an entry, and must refuse one of under 32 bytes.
+        Those that `is_erasable` selects then read as empty, on a replica that copies them too. It
+        must refuse an entry of under 32 bytes.
         """
 
     def confirm_leadership(self, callback: Callable[[], None]) -> None:

@@ -13,7 +13,7 @@ from random import Random
 from msgspec.structs import replace
 
 from fedauc.replication.consensus.archive_watch import SuccessorSearch
-from fedauc.replication.consensus.erasure import EntrySelector, advance_erasure
+from fedauc.replication.consensus.erasure import advance_erasure
 from fedauc.replication.consensus.messages import GenerationNotice, Message
 from fedauc.replication.consensus.node import ConsensusNode
 from fedauc.replication.consensus.quorum import Trust
@@ -23,6 +23,7 @@ from fedauc.replication.contract.filesystem import FileSystem
 from fedauc.replication.contract.generation import Generation, GenerationError
 from fedauc.replication.contract.interface import (
     DirectoryReport,
+    EntrySelector,
     EntryUnavailableError,
     LogStatus,
     LogUsageError,
@@ -65,7 +66,7 @@ class Participant:
         self._impairment = self._seal_reason = ""
         self._outbox: list[tuple[int, Message]] = []
         self._ticked_commit_index = 0
-        self._erasure: tuple[int, EntrySelector] | None = None
+        self._erasure: tuple[int, EntrySelector, frozenset[int]] | None = None
         self._open_store(store)
 
     @property
@@ -83,16 +84,20 @@ class Participant:
         else:
             status = self.node.get_status()
         if self._erasure:
-            status = replace(status, erased_index=self.store.get_erased_index())
+            status = replace(
+                status,
+                erased_index=self.store.get_erased_index(),
+                unerased_count=len(self._erasure[2] - self.store.get_erased_later_indexes()),
+            )
         error = self._search.error
         if self.node and (leader := self.node.leader) and leader.archiver:
             if self._erasure:
-                index, erasure_error = (
-                    leader.archive_eraser.erased_index,
-                    leader.archive_eraser.error,
-                )
+                eraser = leader.archive_eraser
                 status = replace(
-                    status, archive_erased_index=index or 0, erasure_error=erasure_error
+                    status,
+                    archive_erased_index=eraser.erased_index or 0,
+                    archive_unerased_count=len(self._erasure[2] - eraser.later_indexes),
+                    erasure_error=eraser.requests.error,
                 )
             error = leader.archiver.error or leader.read_fence.requests.error or error
         return replace(status, archive_error=error) if error else status
@@ -105,8 +110,13 @@ class Participant:
     def read_entry(self, index: int) -> bytes:
         return self._reported_commit.read_entry(self.store, index)
 
-    def erase_entries(self, last_index: int, is_erasable: EntrySelector) -> None:
-        self._erasure = last_index, is_erasable
+    def erase_entries(
+        self,
+        last_index: int,
+        is_erasable: EntrySelector,
+        later_indexes: frozenset[int] = frozenset(),
+    ) -> None:
+        self._erasure = last_index, is_erasable, later_indexes
 
     def confirm_leadership(self, callback: Callable[[], None]) -> None:
         if self.node:
@@ -215,8 +225,10 @@ class Participant:
         if handler := self.node or self._transfer:
             handler.handle_tick(elapsed_seconds)
         if self._erasure and self.node and self._reported_commit.is_verified:
-            last_index, is_erasable = self._erasure
-            advance_erasure(self.store, min(last_index, self.store.commit_index), is_erasable)
+            last_index, is_erasable, later_indexes = self._erasure
+            commit_index = self.store.commit_index
+            later_indexes = frozenset(index for index in later_indexes if index <= commit_index)
+            advance_erasure(self.store, min(last_index, commit_index), is_erasable, later_indexes)
         has_committed = self.store.commit_index != self._ticked_commit_index
         self._ticked_commit_index = self.store.commit_index
         is_following = self.node is not None and self.node.follower is not None

@@ -2,9 +2,10 @@
 
 from pathlib import Path
 
-from fedauc.replication.consensus.erasure import EntrySelector, advance_erasure
+from fedauc.replication.consensus.erasure import advance_erasure
 from fedauc.replication.contract import records
 from fedauc.replication.contract.filesystem import StorageError, lock_directory
+from fedauc.replication.contract.interface import EntrySelector
 from fedauc.replication.storage.store import LogStore, StoreLimits
 
 RETIRED_SUFFIX = ".retired-"  # And a number.

@@ -98,6 +98,7 @@ class LogStore:
         self._promise_batch_number = 0  # The batch that writes the current term and crash vector.
         self._repair_batch_number = 0  # The batch that writes the newest repair.
         self.checked_erasure_index = 0  # See `fedauc.replication.consensus.erasure`.
+        self.checked_later_indexes: frozenset[int] = frozenset()
         self._erasure_batch_number = 0  # The batch that writes `metadata.tombstones`.
 
         if end_offset := records.get_end_offset(self._active_records):
@@ -223,10 +224,12 @@ class LogStore:
 
     def get_erased_index(self) -> int:
         """Return the index up to which the disk is known to hold no erasable entry."""
-        pending_indexes = [index for index, _ in self.damaged_parts]
-        if self.is_erasing:
-            pending_indexes += self.metadata.tombstones
+        pending_indexes = self._list_unconfirmed_erasures()
         return min([self.checked_erasure_index, *(index - 1 for index in pending_indexes)])
+
+    def get_erased_later_indexes(self) -> frozenset[int]:
+        """Return those of `checked_later_indexes` whose tombstones are known to be on the disk."""
+        return self.checked_later_indexes.difference(self._list_unconfirmed_erasures())
 
     def scrub_entry(self, index: int) -> None:
         """Verify a written entry on disk. Rewrite it from memory, or queue it for repair."""
@@ -454,8 +457,14 @@ class LogStore:
             self._mark_damaged(index, "data")
         return content
 
+    def _list_unconfirmed_erasures(self) -> list[int]:
+        indexes = [index for index, _ in self.damaged_parts]
+        return [*indexes, *self.metadata.tombstones] if self.is_erasing else indexes
+
     def _repeat_erasure(self, index: int) -> None:
         self.checked_erasure_index = min(self.checked_erasure_index, index - 1)
+        later_indexes = self.checked_later_indexes
+        self.checked_later_indexes = frozenset(item for item in later_indexes if item < index)
 
     def _write_tombstones(self) -> None:
         """Write those that the durable metadata lists, which an earlier process may have begun."""

@@ -243,8 +243,6 @@ class Coordinator:
                     return
                 self._restore_checkpoint(self._checkpoint, status.commit_index)
             self._apply_entries(status.commit_index)
-            if erasable_index := self.state.get_erasable_index():
-                self._log.erase_entries(erasable_index, is_chunk_entry)
             if self.state.applied_index < status.commit_index:
                 self._deadline = -math.inf
             elif self.state.applied_index == status.commit_index:
@@ -254,6 +252,9 @@ class Coordinator:
                     self._advance_model(model)
         except EntryUnavailableError as error:
             self._wait_for_repair(error, *self._models.values())
+        if self.state.erasure.record_index:  # The log's status then describes the applied erasure.
+            last_index, later_indexes = self.state.get_erasable_indexes()
+            self._log.erase_entries(last_index, is_chunk_entry, later_indexes)
 
     def _wait_for_repair(self, error: EntryUnavailableError, *models: ModelRuntime) -> None:
         logger.warning("waiting for a repair: %s", error)

@@ -342,7 +342,10 @@ class ModelRuntime:
                 "" if has_quorum else ", and no quorum"
             )
             reason = f"the trial yielded to job {next_job.job_id}, because it had {cause}"
-            self.abort_job(trial.job_id, "cancelled", reason)
+            environment = self._environment
+            name, serial = str(environment.replica_id), environment.get_certificate_serial()
+            author = Author("replica", name, serial, environment.get_wall_time())
+            self.abort_job(trial.job_id, "cancelled", reason, author)
 
     def _get_reports(self) -> ReportCollector:
         job_id = self.state.jobs[-1].job_id if self.state.jobs else 0

@@ -7,7 +7,7 @@ SHA-256 of its log entry. Only a `ChunkStored` is ever erased, and no entry is r
 
 import hashlib
 from functools import cached_property
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 
 import msgspec
 
@@ -86,6 +86,7 @@ class TablesErased(BaseRecord, frozen=True):
 
     last_index: int
     before: float  # The Unix time from which the leader derived `last_index`.
+    later_indexes: list[int] = []  # Further chunks of those tables, which are erased as well.
 
 
 class RetentionSet(BaseRecord, frozen=True):
@@ -260,11 +261,17 @@ class _Envelope(msgspec.Struct):
 
 _decode_envelope = msgspec.msgpack.Decoder(_Envelope).decode
 _decoder: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
+_TYPE_PREFIXES = {  # In any format.
+    record_type: msgspec.msgpack.encode({"type": record_type.__name__})[1:]
+    for record_type in get_args(Record)
+}
 
 
-def is_chunk_entry(head: bytes) -> bool:
-    """Return whether an entry that starts with `head` is a `ChunkStored`, in any format."""
-    return head.startswith(b"\xa4type\xabChunkStored", 1)  # After the size of its map.
+def is_chunk_entry(head: bytes) -> bool | None:
+    """Return whether an entry that starts with `head` is a `ChunkStored`, or None if no record."""
+    if head.startswith(_TYPE_PREFIXES[ChunkStored], 1):  # After the size of its map.
+        return True
+    return False if head.startswith(tuple(_TYPE_PREFIXES.values()), 1) else None
 
 
 def encode_record(record: Record) -> bytes:

@@ -37,6 +37,12 @@ from fedauc.rounds.state.records import (
     VersionsLost,
 )
 from fedauc.rounds.state.spilled_list import SpilledList, create_spilled_field, decode_spilled_list
+from fedauc.rounds.state.table_history import (
+    StoredChunk,
+    TableEvent,
+    create_event_list,
+    create_job_chunks,
+)
 
 
 class NotFoundError(FedaucError):
@@ -89,7 +95,10 @@ class ClusterState(msgspec.Struct):
     job_model_names: SpilledList[str] = create_spilled_field(str)
     audit_events: SpilledList[AuditEvent] = create_spilled_field(AuditEvent)
     erasure: Erasure = Erasure()
-    first_chunk_indexes: dict[int, int] = {}  # By ID, of each queued or running job.
+    later_erased_indexes: frozenset[int] = frozenset()  # Of chunks after `erasure.last_index`.
+    # Those that name a chunk which is not erased.
+    table_events: SpilledList[TableEvent] = msgspec.field(default_factory=create_event_list)
+    used_chunk_indexes: dict[int, frozenset[int]] = {}  # By ID, of each queued or running job.
     version_loss: VersionsLost | None = None
 
     @property
@@ -120,15 +129,16 @@ class ClusterState(msgspec.Struct):
         jobs = (job for model in models for job in model.list_jobs())
         return sorted(jobs, key=lambda job: job.job_id)
 
-    def get_erasable_index(self) -> int:
-        """Return the log index up to which no chunk is needed again. It never decreases."""
-        used_indexes = self.first_chunk_indexes.values()
-        return min([self.erasure.last_index, *(index - 1 for index in used_indexes)])
+    def get_erasable_indexes(self) -> tuple[int, frozenset[int]]:
+        """Return the index up to which no chunk is needed again, and the later such chunks."""
+        used_indexes = self.used_chunk_indexes.values()
+        last_index = min([self.erasure.last_index, *(min(item) - 1 for item in used_indexes)])
+        return last_index, self.later_erased_indexes.difference(*used_indexes)
 
     def list_erasure_blockers(self) -> list[int]:
         """Return the IDs of the jobs that must end before the erasure can."""
-        items = self.first_chunk_indexes.items()
-        return [job_id for job_id, index in items if index <= self.erasure.last_index]
+        items = self.used_chunk_indexes.items()
+        return [job_id for job_id, indexes in items if any(map(self._is_erased, indexes))]
 
     def summarize_models(self) -> list[ModelSummary]:
         return [model.create_summary() for model in self.models.values()]
@@ -195,25 +205,41 @@ class ClusterState(msgspec.Struct):
             self.erasure = msgspec.structs.replace(self.erasure, retention_days=record.days)
         elif record and (model := self.find_record_model(record)):
             model.applied_index = self.applied_index
+            if isinstance(record, ChunkStored):
+                time = record.author.requested_at if record.author else None
+                self.table_events.append(StoredChunk(self.applied_index, model.name, time))
             if not isinstance(record, JobDescription) or record.job_id in model.queue:
                 model.apply_record(record, entry)
             elif record.job_id == self.next_job_id and model.add_job(record):
                 self.job_model_names.append(model.name)
                 if isinstance(record, JobQueued | JobStarted) and record.chunk_indexes:
-                    self.first_chunk_indexes[record.job_id] = min(record.chunk_indexes.values())
+                    self.table_events.append(chunks := create_job_chunks(record))
+                    self.used_chunk_indexes[record.job_id] = frozenset(chunks.list_indexes())
             if self.change_index == self.applied_index:
-                items = self.first_chunk_indexes.items()
-                self.first_chunk_indexes = {
-                    job_id: index for job_id, index in items if not self.get_job(job_id).has_ended
+                items = self.used_chunk_indexes.items()
+                self.used_chunk_indexes = {
+                    job_id: item for job_id, item in items if not self.get_job(job_id).has_ended
                 }
+
+    def _is_erased(self, index: int) -> bool:
+        return index <= self.erasure.last_index or index in self.later_erased_indexes
 
     def _erase_tables(self, record: TablesErased) -> None:
         last_index = max(self.erasure.last_index, record.last_index)
-        before = max(self.erasure.before, record.before)
-        self.erasure = msgspec.structs.replace(self.erasure, last_index=last_index, before=before)
+        self.erasure = msgspec.structs.replace(
+            self.erasure,
+            last_index=last_index,
+            before=max(self.erasure.before, record.before),
+            record_index=self.applied_index,
+        )
+        later_indexes = self.later_erased_indexes.union(record.later_indexes)
+        self.later_erased_indexes = frozenset(item for item in later_indexes if item > last_index)
+        self.table_events = create_event_list(
+            item for item in self.table_events if not all(map(self._is_erased, item.list_indexes()))
+        )
         for model in self.models.values():  # A later job uploads these chunks again.
             items = model.chunk_indexes.items()
-            model.chunk_indexes = {digest: index for digest, index in items if index > last_index}
+            model.chunk_indexes = {key: index for key, index in items if not self._is_erased(index)}
 
     def _enroll_members(self, record: MembersEnrolled) -> None:
         roster = {member.name: member for member in self.roster + record.enrollments}
