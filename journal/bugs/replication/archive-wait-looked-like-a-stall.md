@@ -3,12 +3,13 @@
 - **Found by:** an independent model tester, in two ways.
 - **Symptom:** with 1 s per request, leaders were deposed in turn and nothing committed. After an outage of 20 minutes at 50 ms per
   request, the next change of leader had the same effect for good.
+  A second tester found three more effects: with a third replica down, a leader without the archive led for ever; such replicas won
+  elections in turn; and `status` named no reason while the store hung.
 - **Cause:** a follower took a commit index that waited for the archive for a stalled leader. Each election added an empty entry, and
   each new leader compared all trailing empty entries, with two requests each, before its first commit.
 - **Fix:** a follower judges the leader by what a majority stores. The leader alone decides whether the archive is a reason to resign:
-  it asks the followers to try the archive, and resigns to one that reaches it much sooner. A new leader compares the last entry with
-  data and the last archived one. The second names the newest generation's record, which shows a history that differs only between
-  them. Each task writes one object, so the commit index rises with each.
+  it asks the followers to try the archive, and resigns to one that reaches it much sooner. A new leader compares
+  [up to four entries](reused-archive-joined-two-histories.md). Each task writes one object, so the commit index rises with each.
 - **Rejected:**
   - Reporting each completed request as progress leaves an election every 4 s during an outage, and so one object to write per election.
   - An impairment for a failed request would also delay elections and change `/readyz`.

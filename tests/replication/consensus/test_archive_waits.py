@@ -1,10 +1,12 @@
 """A wait for the archive costs an election only if another replica would wait less."""
 
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
-from fedauc.replication.contract.archive import ArchivedEntry, compare_history, write_entries
+from fedauc.replication.consensus.archiver import Archiver
+from fedauc.replication.contract.archive import ArchivedEntry, write_entries
 from testing.deterministic.archive import SimulatedArchive
 from testing.deterministic.scheduler import Scheduler
 from tests.replication.support import ScriptedCluster
@@ -96,10 +98,51 @@ def test_new_leader_needs_as_few_requests_after_many_elections():
     assert max(request_counts) <= 10
 
 
-def test_history_that_differs_only_among_empty_entries_is_a_conflict():
-    """The archive has a forced record at 2, where the log has an election's entry."""
-    archive = SimulatedArchive(Scheduler(0))
-    first, last = ArchivedEntry(1, 1, b"data", 0), ArchivedEntry(3, 3, b"", 0)
-    write_entries(archive, [first, ArchivedEntry(2, 2, b"record", 2), ArchivedEntry(3, 3, b"", 2)])
-    assert compare_history(archive, [first]) == 0
-    assert compare_history(archive, [first, last]) == 2
+@pytest.mark.parametrize("last_data", [b"", b"equal"])
+@pytest.mark.parametrize("is_record_in_archive", [False, True])
+def test_history_that_differs_only_by_a_record_is_a_conflict(is_record_in_archive, last_data):
+    """One side has a generation's record at entry 2, where the other has an election's entry."""
+
+    def create_entries(has_record):
+        second = ArchivedEntry(2, 2, b"record" * has_record, 2 * has_record)
+        return [
+            ArchivedEntry(1, 1, b"a", 0),
+            second,
+            ArchivedEntry(3, 3, last_data, 2 * has_record),
+        ]
+
+    archive, entries = SimulatedArchive(Scheduler(0)), create_entries(not is_record_in_archive)
+    write_entries(archive, create_entries(is_record_in_archive))
+    store = SimpleNamespace(
+        commit_index=3,
+        metadata=SimpleNamespace(generation_starts=[entries[1]]),
+        get_term=lambda index: index,
+        read_part=lambda index, part: entries[index - 1].data,
+        get_stored_header=lambda index: SimpleNamespace(data_bytes=len(entries[index - 1].data)),
+    )
+    archiver = Archiver(SimpleNamespace(store=store, now=0.0), URL)
+    while task := archiver.take_task(3):
+        task.handle_result(task.execute(archive))
+    assert (archiver.conflict_index, archiver.archived_index) == (2, 0)
+
+
+def test_leader_without_the_archive_resigns_while_a_third_replica_is_down():
+    cluster = ScriptedCluster(3, archive_url=URL)
+    leader_index, successor_index, stopped_index = cluster.list_leader_first()
+    cluster.stop_replica(stopped_index)
+    cluster.archives[URL].excluded_machines = {leader_index}
+    index = cluster.propose_entry(b"data")
+    cluster.scheduler.run_for(10)
+    assert cluster.processes[successor_index].store.commit_index >= index
+
+
+def test_follower_reports_that_it_has_lost_the_archive():
+    cluster = ScriptedCluster(3, archive_url=URL)
+    follower_index = cluster.list_leader_first()[1]
+    for excluded_machines in {follower_index}, set():
+        cluster.archives[URL].excluded_machines = excluded_machines
+        cluster.scheduler.run_for(11)
+        status = cluster.get_status(follower_index)
+        assert (
+            bool(status.archive_error) == (not status.has_archive_access) == bool(excluded_machines)
+        )

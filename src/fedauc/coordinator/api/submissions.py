@@ -40,6 +40,7 @@ class _ModelSubmissions:
     # The log index and data by digest, until they are committed.
     proposed_chunks: dict[bytes, tuple[int, bytes]] = field(default_factory=dict)
     staged_jobs: StagedJobs = field(default_factory=StagedJobs)
+    staging_term: int = 0
 
 
 class Submissions:
@@ -91,12 +92,19 @@ class Submissions:
             await asyncio.wait([preparation])
             if not preparation.cancelled():
                 self._take_snapshot(preparation, model)
-        staged_job = self._models[model.name].staged_jobs.add_job(staging, model, operator)
+        staged_job = self._get_staged_jobs(model.name).add_job(staging, model, operator)
         return api.Submission(None, staged_job=staged_job)
 
     def get_staged_job(self, model_name: str, operator: Identity) -> api.StagedJob | None:
-        submissions = self._models.get(model_name)
-        return submissions.staged_jobs.get_job(operator) if submissions else None
+        is_known = model_name in self._models
+        return self._get_staged_jobs(model_name).get_job(operator) if is_known else None
+
+    def _get_staged_jobs(self, model_name: str) -> StagedJobs:
+        """A request of an earlier term is dropped, because a later leader may have committed it."""
+        submissions, term = self._models[model_name], self._coordinator.serving_term
+        if submissions.staging_term != term:
+            submissions.staged_jobs, submissions.staging_term = StagedJobs(), term
+        return submissions.staged_jobs
 
     async def submit_job(
         self, request: api.SubmitJob | api.SubmitStagedJob, operator: Identity
@@ -113,7 +121,7 @@ class Submissions:
     ) -> api.Submission:
         if job := find_attempted_job(request.request_id, request.attempt_id, model.list_jobs()):
             return api.Submission(job)
-        staged_jobs = self._models[model.name].staged_jobs
+        staged_jobs = self._get_staged_jobs(model.name)
         staged = staged_jobs.find_request(request.attempt_id, model, operator)
         if isinstance(staged, str):
             return api.Submission(None, outdated_reason=staged)
@@ -151,7 +159,7 @@ class Submissions:
             )
             # Only now: another model's submission can make this one stale, and it is then repeated.
             self._models[model.name].preparation = None
-            self._models[model.name].staged_jobs.remove_job(operator)
+            self._get_staged_jobs(model.name).remove_job(operator)
             return api.Submission(state.get_job(job_id))
 
     async def submit_evaluation(self, request: api.SubmitEvaluation, operator: Identity) -> api.Job:

@@ -109,7 +109,7 @@ class Collector:
                 return False
             await asyncio.sleep(READINESS_POLL_SECONDS)
         can_lead = status.log.role in ("leader", "follower") and not status.log.impairment
-        return can_lead and status.has_listening_workers
+        return can_lead and status.log.has_archive_access and status.has_listening_workers
 
     async def _confirm_term(self, leader: ReplicaStatus, local: ReplicaStatus) -> bool:
         """Return whether a majority is in the term of `leader`, so that no newer leader exists."""

@@ -2,9 +2,10 @@
 
 A write finds that out by a conflict. `ReadFence` does so for reads, by the order of requests alone.
 `SuccessorSearch` only shortens the time until old replicas and their members follow the successor.
-`ArchiveProbe` tells a leader that waits for the archive whether a follower would wait too.
+`ArchiveProbe` tells operators and a waiting leader whether a follower reaches the archive.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -16,6 +17,7 @@ from fedauc.replication.contract.archive import ArchiveEnd, ArchiveStore, Archiv
 from fedauc.replication.contract.generation import Generation
 
 SEARCH_INTERVAL_SECONDS = 5.0
+PROBE_INTERVAL_SECONDS = 10.0
 
 
 class ReadFence:
@@ -59,25 +61,33 @@ class ReadFence:
 
 
 class ArchiveProbe:
-    """A follower's requests to the archive, for as long as its leader waits for that."""
+    """A follower's requests to the archive: at intervals, and often while its leader waits."""
 
     def __init__(self, state: ReplicaState) -> None:
-        self._state, self._requests = state, ArchiveRequests(state, state.generation.archive_url)
-        self._success_time: float | None = None
+        self.requests = ArchiveRequests(state, state.generation.archive_url)
+        self._state = state
+        self._success_time = -math.inf
+        self._wait_time = math.inf  # Since when the leader has waited.
+
+    @property
+    def has_access(self) -> bool:
+        return self._success_time > -math.inf and not self.requests.error
 
     @property
     def duration_seconds(self) -> float | None:
-        """Of a request, or None unless the last one succeeded."""
-        has_succeeded = self._success_time is not None and not self._requests.error
-        return self._requests.duration_seconds if has_succeeded else None
+        """Of a request, or None unless the last one succeeded during the leader's wait."""
+        is_recent = self.has_access and self._success_time > self._wait_time
+        return self.requests.duration_seconds if is_recent else None
+
+    def set_leader_waiting(self, is_waiting: bool) -> None:
+        self._wait_time = min(self._wait_time, self._state.now) if is_waiting else math.inf
 
     def take_task(self) -> ArchiveTask | None:
-        state, success_time = self._state, self._success_time
-        is_due = success_time is None or state.now - success_time >= SLOW_REQUEST_SECONDS
-        if not (is_due and self._requests.is_ready):
+        seconds = SLOW_REQUEST_SECONDS if self._wait_time < math.inf else PROBE_INTERVAL_SECONDS
+        if not self.requests.is_ready or self._state.now - self._success_time < seconds:
             return None
-        index = state.store.commit_index
-        return self._requests.create_task(lambda store: store.has_object(index), self._handle_end)
+        index = self._state.store.commit_index
+        return self.requests.create_task(lambda store: store.has_object(index), self._handle_end)
 
     def _handle_end(self, has_object: bool) -> None:
         self._success_time = self._state.now

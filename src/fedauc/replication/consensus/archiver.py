@@ -1,7 +1,9 @@
 """A leader's copying of its log: the archive holds this log's entries up to `archived_index`.
 
-It does no I/O. It finds the end of the archive, compares two entries there with its own, and then
-hands out one write at a time.
+It does no I/O. It finds the end of the archive, compares a few entries with its own, and then
+hands out one write at a time. Two histories can have equal entries at an index, but one of them
+begins with a generation's record. So it compares the last entry, the last one with data, and each
+side's newest record.
 """
 
 from contextlib import suppress
@@ -16,9 +18,13 @@ from fedauc.replication.storage.store import LogStore
 
 
 def create_archived_entry(store: LogStore, index: int) -> ArchivedEntry:
+    data, record_index = store.read_part(index, "data"), _find_record_index(store, index)
+    return ArchivedEntry(index, store.get_term(index), data, record_index)
+
+
+def _find_record_index(store: LogStore, index: int) -> int:
     starts = (start.record_index for start in store.metadata.generation_starts)
-    record_index = max((item for item in starts if item <= index), default=0)
-    return ArchivedEntry(index, store.get_term(index), store.read_part(index, "data"), record_index)
+    return max((item for item in starts if item <= index), default=0)
 
 
 def skip_empty_entries(store: LogStore, index: int) -> int:
@@ -36,6 +42,8 @@ class Archiver:
         self.requests = ArchiveRequests(state, url)
         self._store = state.store
         self._end_index: int | None = None  # The archive's last one that is committed here.
+        self._unverified_indexes: set[int] = set()
+        self._verified_indexes = {0}
 
     @property
     def error(self) -> str:
@@ -52,21 +60,34 @@ class Archiver:
             find_end = partial(archive.prepare_writes, estimate=store.commit_index)
             return requests.create_task(find_end, self._handle_end)
         with suppress(EntryUnavailableError):  # Copying continues after the repair.
-            if self.archived_index < (index := self._end_index):
-                indexes = sorted({skip_empty_entries(store, index), index} - {0})
-                entries = [create_archived_entry(store, item) for item in indexes]
-                execute = partial(archive.compare_history, entries=entries)
-            elif (index := self.archived_index + 1) <= last_index:
-                entries = [create_archived_entry(store, index)]
-                execute = partial(archive.write_entries, entries=entries)
-            else:
-                return None
-            handle_result = partial(self._handle_write, index)
-            return requests.create_task(execute, handle_result, len(entries[0].data))
+            if self._unverified_indexes:
+                entry = create_archived_entry(store, max(self._unverified_indexes))
+                execute = partial(archive.compare_entry, entry=entry)
+                handle_result = partial(self._handle_comparison, entry.index)
+                return requests.create_task(execute, handle_result, len(entry.data))
+            if self.archived_index < last_index:
+                entry = create_archived_entry(store, self.archived_index + 1)
+                write_entry = partial(archive.write_entries, entries=[entry])
+                handle_write = partial(self._handle_write, entry.index)
+                return requests.create_task(write_entry, handle_write, len(entry.data))
         return None
 
     def _handle_end(self, last_index: int) -> None:
-        self._end_index = min(last_index, self._store.commit_index)
+        store = self._store
+        self._end_index = index = min(last_index, store.commit_index)
+        indexes = {index, skip_empty_entries(store, index), _find_record_index(store, index)}
+        self._unverified_indexes = indexes - self._verified_indexes
+
+    def _handle_comparison(self, index: int, record_index: int | None) -> None:
+        if record_index is None:
+            self.conflict_index = index
+            return
+        self._verified_indexes.add(index)
+        if index == self._end_index:
+            self._unverified_indexes.add(record_index)
+        self._unverified_indexes -= self._verified_indexes
+        if not self._unverified_indexes:
+            self.archived_index = self._end_index or 0
 
     def _handle_write(self, last_index: int, conflict_index: int) -> None:
         self.conflict_index = conflict_index

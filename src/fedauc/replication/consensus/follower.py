@@ -13,13 +13,14 @@ from fedauc.timeouts import TIMEOUTS
 
 
 class Follower:
-    def __init__(self, state: ReplicaState, leader_id: int) -> None:
+    def __init__(self, state: ReplicaState, leader_id: int, archive_probe: ArchiveProbe) -> None:
         self._state = state
         self._store = state.store
         self._leader_id = leader_id
         self.matched_index = 0
         self.recovery_index: int | None = None
-        self.archive_probe: ArchiveProbe | None = None
+        self._archive_probe = archive_probe
+        archive_probe.set_leader_waiting(False)
         self._majority_index = 0
         self._round_number = 0
         self._durable_round_number = 0  # The last round whose term and crash vector are on disk.
@@ -44,8 +45,7 @@ class Follower:
         self._round_number = max(self._round_number, request.round_number)
         if request.recovery_index is not None:
             self.recovery_index = request.recovery_index
-        if request.awaits_archive != bool(self.archive_probe):
-            self.archive_probe = ArchiveProbe(self._state) if request.awaits_archive else None
+        self._archive_probe.set_leader_waiting(request.awaits_archive)
         index, term = request.previous_index, request.previous_term
         is_match = self._compare_entry(index, term)
         if is_match is False or (is_match is None and not request.entries):
@@ -104,7 +104,7 @@ class Follower:
                 self.matched_index,
                 durable_index,
                 self._durable_round_number,
-                self.archive_probe.duration_seconds if self.archive_probe else None,
+                self._archive_probe.duration_seconds,
             )
             state.send(self._leader_id, response)
             position = state.metadata.term, durable_index

@@ -141,7 +141,7 @@ class Leader:
         if (wait_seconds := self._get_archive_wait_seconds()) < TIMEOUTS.stall_seconds:
             return None
         last_index = max(skip_empty_entries(store, self.first_index), store.commit_index)
-        factor = 2 ** min(max(self.first_index - last_index, 0), _MAX_DOUBLING_COUNT)
+        factor = 2 ** min(max(self.first_index - last_index - 1, 0), _MAX_DOUBLING_COUNT)
         reachable = state.get_reachable_replicas(state.election_timeout_seconds)
         # In a ring, so that each replica gets its turn.
         for peer_id in sorted(self.progress, key=lambda key: (key < state.replica_id, key)):

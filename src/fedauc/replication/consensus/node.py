@@ -15,6 +15,7 @@ from collections.abc import Callable
 from random import Random
 
 from fedauc.replication.consensus import messages
+from fedauc.replication.consensus.archive_watch import ArchiveProbe
 from fedauc.replication.consensus.connectivity import Connectivity
 from fedauc.replication.consensus.election import Election
 from fedauc.replication.consensus.follower import Follower
@@ -53,6 +54,7 @@ class ConsensusNode:
         self.state = ReplicaState(store, generation, election_timeout_seconds, random)
         self.election = Election(self.state)
         self.connectivity = Connectivity(self.state)
+        self.archive_probe = ArchiveProbe(self.state)
         self.leader: Leader | None = None
         self.follower: Follower | None = None
         self._repair = Repair(self.state)
@@ -287,7 +289,7 @@ class ConsensusNode:
     def _follow_leader(self, leader_id: int) -> Follower:
         if self.follower is None or self.state.leader_id is None:
             self.state.leader_id = leader_id
-            self.follower = Follower(self.state, leader_id)
+            self.follower = Follower(self.state, leader_id, self.archive_probe)
         return self.follower
 
     def _send_notice(self, peer_id: int, outdated_message: Message) -> None:

@@ -103,20 +103,10 @@ def write_entries(store: ArchiveStore, entries: list[ArchivedEntry]) -> int:
     return 0
 
 
-def compare_history(store: ArchiveStore, entries: list[ArchivedEntry]) -> int:
-    """Return an index at which the archive differs from the log of `entries`, or 0.
-
-    That log has only empty entries after the first of them, up to the last. Those can be equal in
-    two histories, but a history begins with a record, which each later object names.
-    """
-    data_index = entries[0].index if entries[0].data else 0
-    for entry in entries:
-        stored = read_entry(store, entry.index)
-        if not _is_same_entry(stored, entry):
-            return entry.index
-        if stored.record_index > data_index:
-            return stored.record_index
-    return 0
+def compare_entry(store: ArchiveStore, entry: ArchivedEntry) -> int | None:
+    """Return the `record_index` of the archive's entry, or None if it has other content."""
+    stored = read_entry(store, entry.index)
+    return stored.record_index if _is_same_entry(stored, entry) else None
 
 
 def read_erased_index(store: ArchiveStore) -> int:

@@ -40,6 +40,7 @@ class LogStatus(msgspec.Struct, frozen=True):
     erased_index: int = 0
     archive_erased_index: int = 0
     erasure_error: str = ""
+    has_archive_access: bool = True  # False on a follower unless its last request succeeded.
     # How many of its `later_indexes` remain in its own log, and in a leader's archive.
     unerased_count: int = 0
     archive_unerased_count: int = 0

@@ -100,6 +100,12 @@ class Participant:
                     erasure_error=eraser.requests.error,
                 )
             error = leader.archiver.error or leader.read_fence.requests.error or error
+        elif self.node and self.node.follower and self.generation.archive_url:
+            probe = self.node.archive_probe
+            error, status = (
+                probe.requests.error,
+                replace(status, has_archive_access=probe.has_access),
+            )
         return replace(status, archive_error=error) if error else status
 
     def propose_entry(self, data: bytes) -> int:
@@ -271,8 +277,8 @@ class Participant:
         tasks: list[FetchTask | ArchiveTask | None] = [self._search.take_task()]
         if self.node and self.node.leader:
             tasks += self.node.leader.take_archive_tasks()
-        elif self.node and self.node.follower and self.node.follower.archive_probe:
-            tasks.append(self.node.follower.archive_probe.take_task())
+        elif self.node and self.node.follower and self.generation.archive_url:
+            tasks.append(self.node.archive_probe.take_task())
         elif self._transfer:
             tasks.append(self._transfer.take_task())
         return list(filter(None, tasks))

@@ -3,8 +3,6 @@
 import asyncio
 from types import SimpleNamespace
 
-import pytest
-
 from fedauc.coordinator.api.submissions import Submissions
 from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
 from fedauc.protocol.job import JobSpec
@@ -13,7 +11,6 @@ from fedauc.rounds.state.records import MembersEnrolled
 from fedauc.rounds.state.replicated_state import ClusterState
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a staged job records no term")
 def test_staged_job_ends_with_the_term_of_its_leader(monkeypatch):
     state = ClusterState()
     state.apply_record(MembersEnrolled([Enrollment("bank", 1, (900, 9000))]), b"")
