@@ -217,3 +217,10 @@ def test_command_exits_while_the_resolver_is_blocked(tmp_path, command, exit_cod
         stack.callback(os.close, wait_until(open_fifo))
         wait_until(lambda: process.poll() is not None)
         assert process.returncode == exit_code
+
+
+def test_new_ceilings_reach_the_log_at_once(cluster, deployment):
+    enroll_identity(deployment, "ceilings", max_fraud_rows=900, max_legitimate_rows=9000)
+    key_changes.publish_enrollments(deployment / "operator")
+    enroll_identity(deployment, "ceilings", max_fraud_rows=30, max_legitimate_rows=300)
+    assert key_changes.fetch_members(deployment / "operator")["ceilings"].row_ceilings == (30, 300)

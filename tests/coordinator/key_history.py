@@ -125,11 +125,17 @@ class KeyHistory:
             assert "delete this file to certify the newer key" in str(error)
             (directory / "key.pem").unlink()
             enroll_applicants(self.deployment, [applicant], cluster_allowlist=allowlist)
-        identity = read_identity(read_certificate(directory / "certificate.pem"))
         if allowlist is not None:
             self.learn_committed_tokens()
-            if self.list_changes() == self.list_changes(is_committed=True):
-                assert self.is_admitted(identity), "an enrollment with the cluster is refused"
+        roster = load_roster(self.roster_path.parent)
+        if self.role == "member" and not roster.is_certified(NAME):
+            token = roster.allowlist.get_entry(self.role, NAME).key_token
+            kept = next(item for item in self.certificates if item.key_token == token)
+            assert not roster.allowlist.describe_refusal(kept), "a refused key is kept"
+            return
+        identity = read_identity(read_certificate(directory / "certificate.pem"))
+        if allowlist is not None and self.list_changes() == self.list_changes(is_committed=True):
+            assert self.is_admitted(identity), "an enrollment with the cluster is refused"
         self.certificates.append(identity)
         self.creation_steps.setdefault(identity.key_token, self.step)
         self.earlier_tokens.setdefault(identity.key_token, set(self.known_tokens))

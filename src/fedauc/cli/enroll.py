@@ -6,13 +6,19 @@ from typing import Annotated
 
 import typer
 
-from fedauc.cli.options import open_cluster
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Role
 
 OFFLINE_NOTE = (
     "no leader answered, so this uses the revocations in roster.json; if the cluster refuses a "
     "certificate as revoked, enroll its name again while the cluster is reachable"
+)
+UNPUBLISHED_NOTE = (
+    "the cluster learns the member's models and ceilings at the next `fedauc job submit`"
+)
+UNKNOWN_KEY_NOTE = (
+    "uses a valid key that is newer than roster.json, so it keeps its certificate; if it needs "
+    "another, enroll it with --request or --output"
 )
 
 
@@ -95,7 +101,8 @@ def enroll_identity(
     if address is not None and role not in ("worker", "replica"):
         raise FedaucError("--address requires --role worker or --role replica")
 
-    def enroll_applicants(applicants: list[Applicant]) -> None:
+    def enroll_applicants(applicants: list[Applicant]) -> int:
+        """Return the number of new certificates."""
         allowlist = members = None
         applicants = [
             replace(item, model_name=model, former_model_name=leave_model) for item in applicants
@@ -116,10 +123,23 @@ def enroll_identity(
                 f"{get_output_directory(directory, item)}: the key of {item.role} "
                 f"{item.name} was revoked, so it has a new key; install key.pem too"
             )
-        if changes_models:
-            _publish_models(directory, has_leader=allowlist is not None)
+        enrolled = load_roster(directory / "operator")
+        names = [item.name for item in applicants if item.role == "member"]
+        uncertified_names = [item for item in names if not enrolled.is_certified(item)]
+        for member_name in uncertified_names:
+            print(f"member {member_name} {UNKNOWN_KEY_NOTE}")
+        if members is None:
+            if changes_models or (is_renewal and any(item.row_ceilings for item in applicants)):
+                print(UNPUBLISHED_NOTE)
+        elif changes_models or any(
+            members[item].list_models() != enrolled.members[item].list_models()
+            for item in members.keys() & names
+        ):
+            key_changes.publish_revocations(directory / "operator")
+            key_changes.publish_enrollments(directory / "operator")
         if model and is_renewal:
             print(f"an existing member.toml joins the model with a table [models.{model}]")
+        return len(applicants) - len(uncertified_names)
 
     if name is not None:
         endpoint = replica_address = None
@@ -131,22 +151,15 @@ def enroll_identity(
         applicant = Applicant(
             role, name, ceilings, public_key, output, endpoint, replica_address, new_key
         )
-        enroll_applicants([applicant])
-        output_directory = get_output_directory(directory, applicant)
-        print(f"{output_directory}: {role} {name}, valid for {days} days")
+        if enroll_applicants([applicant]):
+            output_directory = get_output_directory(directory, applicant)
+            print(f"{output_directory}: {role} {name}, valid for {days} days")
+        elif not (ceilings or changes_models):
+            raise FedaucError(f"the certificate of member {name!r} was not renewed")
         if role == "replica" and int(name) in load_roster(directory / "operator").replica_changes:
             print(f"start it, then run `fedauc reconfigure {directory}`")
     elif roster is not None:
-        applicants = read_roster_file(roster)
-        enroll_applicants(applicants)
-        print(f"{directory / 'members'}: {len(applicants)} members, valid for {days} days")
+        member_count = enroll_applicants(read_roster_file(roster))
+        print(f"{directory / 'members'}: {member_count} members, valid for {days} days")
     else:
         print(f"{provisioning.create_request(directory)}: send this file to the operator")
-
-
-def _publish_models(directory: Path, has_leader: bool) -> None:
-    if has_leader:
-        with open_cluster(directory / "operator") as cluster:
-            cluster.publish_roster()
-    else:
-        print("the cluster learns the member's models at the next `fedauc job submit`")

@@ -39,17 +39,22 @@ class Applicant(msgspec.Struct, frozen=True):
     former_model_name: str | None = None  # For a member to leave.
 
 
-def select_models(applicant: Applicant, enrolled: Enrollment | None) -> dict[str, RowCeilings]:
-    """Return the member's ceilings by model. Without `model_name`, a renewal keeps its models."""
+def select_models(
+    applicant: Applicant, enrolled: Enrollment | None, published: Enrollment | None
+) -> dict[str, RowCeilings]:
+    """Return the member's ceilings by model. Without `model_name`, a renewal keeps its models.
+
+    `published` is the log's enrollment. It can still have a model that `enrolled` has left.
+    """
     if applicant.role != "member":
         return {}
     models, name = dict(enrolled.list_models()) if enrolled else {}, applicant.model_name
     if (former_name := applicant.former_model_name) is not None:
-        if former_name not in models:
+        if former_name not in models | (published.list_models() if published else {}):
             raise ProvisioningError(
                 f"{applicant.name!r} is not enrolled for the model {former_name!r}"
             )
-        del models[former_name]
+        models.pop(former_name, None)
     elif name is None and (enrolled is None or DEFAULT_MODEL in models):
         name = DEFAULT_MODEL
     if name is not None:

@@ -3,11 +3,13 @@
 - A key that has a certificate of the name is renewed. Only a key without one lists the name's
   tokens, so a renewal never undoes a revocation, whether or not the authority knows of it.
 - A signing request has no proof of its age. After a revocation, the operator declares it new.
+- A member keeps a current key that the log has and the roster lacks. It gets no certificate.
 - No certificate is written beside another key.
 - A replica's finished output directory gets a new key, because a machine may run its copy.
 """
 
 from collections import defaultdict
+from collections.abc import Set
 from contextlib import suppress
 from pathlib import Path
 from typing import cast
@@ -50,11 +52,14 @@ class SelectedKey(msgspec.Struct, frozen=True):
 
 
 class KeySelector:
-    def __init__(self, roster: Roster, operator_directory: Path) -> None:
+    def __init__(
+        self, roster: Roster, operator_directory: Path, revoked_replica_tokens: Set[int]
+    ) -> None:
         self._roster, self._operator_directory = roster, operator_directory
         self._by_name: defaultdict[tuple[Role, str], list[IssuedCertificate]] = defaultdict(list)
         self._by_key: defaultdict[bytes, list[Identity]] = defaultdict(list)
-        self._retired_tokens = {
+        self._revoked_replica_tokens = revoked_replica_tokens
+        self._retired_tokens = revoked_replica_tokens | {
             token
             for entries in roster.allowlist.entries.values()
             for entry in entries.values()
@@ -62,12 +67,32 @@ class KeySelector:
         }
         for certificate in roster.certificates:
             self._index_certificate(certificate)
-            if certificate.is_revoked and certificate.identity.role == "replica":
-                self._retired_tokens.add(certificate.identity.key_token)
+
+    def has_unknown_key(self, applicant: Applicant, directory: Path) -> bool:
+        """Return whether `applicant` would renew an admitted key whose public key is unknown."""
+        if applicant.output_directory is not None or applicant.public_key is not None:
+            return False
+        certificates = self._by_name[applicant.role, applicant.name]
+        certificates = [*certificates, *filter(None, [_read_stored_certificate(directory)])]
+        token = self._roster.allowlist.get_entry(applicant.role, applicant.name).key_token
+        return (
+            token != NO_KEY
+            and token not in self._retired_tokens
+            and all(
+                item.identity.key_token != token and self._is_revoked(item.public_key)
+                for item in certificates
+            )
+        )
 
     def select_key(self, applicant: Applicant, directory: Path) -> SelectedKey:
         certificates = self._by_name[applicant.role, applicant.name]
-        previous = certificates[-1] if certificates else None
+        # A replica's newest key can be that of a cancelled change.
+        candidates = [
+            item
+            for item in certificates
+            if item.identity.key_token not in self._revoked_replica_tokens
+        ]
+        previous = (candidates or certificates)[-1] if certificates else None
         if applicant.output_directory is not None or directory == self._operator_directory:
             previous = None  # These directories are used as they are, so they need their key.
         if stored := _read_stored_certificate(directory):

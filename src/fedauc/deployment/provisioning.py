@@ -16,6 +16,8 @@ from datetime import timedelta
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fedauc.deployment import replica_changes
 from fedauc.deployment.applicants import (
     FIRST_OPERATOR_NAME,
@@ -127,16 +129,22 @@ def enroll_applicants(
             )
         if cluster_allowlist is not None:
             roster.allowlist = roster.allowlist.merge_newer(cluster_allowlist)
-        known_serials = {item.identity.serial for item in roster.certificates}
-        enrollments = roster.revoked_members | roster.members
-        for name, member in (cluster_members or {}).items():
-            if member.serial not in known_serials:  # This roster is older than that enrollment.
-                enrollments[name] = member
-        selector = KeySelector(roster, operator.directory)
+        cluster_members = cluster_members or {}
+        enrollments = _select_enrollments(roster, applicants, cluster_members)
+        revoked_tokens = replica_changes.list_revoked_tokens(roster, operator.get_generation())
+        selector = KeySelector(roster, operator.directory, revoked_tokens)
         for applicant in applicants:
             validate_name(applicant.name)
-            models = select_models(applicant, enrollments.get(applicant.name))
+            enrolled = enrollments.get(applicant.name) if applicant.role == "member" else None
+            models = select_models(applicant, enrolled, cluster_members.get(applicant.name))
             config = create_config(get_output_directory(directory, applicant), applicant, operator)
+            if (
+                enrolled
+                and not roster.allowlist.is_revoked(enrolled.create_identity())
+                and selector.has_unknown_key(applicant, config.directory)
+            ):
+                _record_uncertified_enrollment(roster, enrolled, models)
+                continue
             if isinstance(config, MemberConfig) and DEFAULT_MODEL not in models:
                 config.model_name = next(iter(models), DEFAULT_MODEL)
             key = selector.select_key(applicant, config.directory)
@@ -178,6 +186,19 @@ def enroll_applicants(
         write_private_files({path: data for path, data in key_changes.items() if data is not None})
     _write_directories(outputs, operator, roster)
     return rekeyed_applicants
+
+
+def _select_enrollments(
+    roster: Roster, applicants: Sequence[Applicant], cluster_members: Mapping[str, Enrollment]
+) -> dict[str, Enrollment]:
+    """Return each name's newest enrollment. Record those of the log that `applicants` supersede."""
+    enrollments, serials = roster.revoked_members | roster.members, roster.list_member_serials()
+    for name in {item.name for item in applicants if item.role == "member"}:
+        member = cluster_members.get(name)
+        if member and member.serial not in serials.get(name, ()):  # The roster is older.
+            enrollments[name] = member
+            roster.uncertified_serials.setdefault(name, set()).add(member.serial)
+    return enrollments
 
 
 def _write_directories(outputs: list[_Output], operator: OperatorConfig, roster: Roster) -> None:
@@ -228,13 +249,28 @@ def _record_certificate(
     roster.certificates.append(issued)
     identity = issued.identity
     if identity.role == "member":
-        roster.revoked_members.pop(identity.name, None)
-        roster.members[identity.name] = Enrollment(
-            identity.name,
-            identity.serial,
-            models.get(DEFAULT_MODEL),
-            identity.issue_time_ms,
-            identity.first_serial,
-            identity.replaced_tokens,
-            None if list(models) == [DEFAULT_MODEL] else models,
+        key_fields = identity.issue_time_ms, identity.first_serial, identity.replaced_tokens
+        _record_member(
+            roster, Enrollment(identity.name, identity.serial, None, *key_fields), models
         )
+
+
+def _record_uncertified_enrollment(
+    roster: Roster, enrolled: Enrollment, models: dict[str, RowCeilings]
+) -> None:
+    """The log orders enrollments by their serials, so `models` needs a new one."""
+    serial, first_serial = (
+        1 + secrets.randbelow(2**63 - 1),
+        enrolled.first_serial or enrolled.serial,
+    )
+    roster.uncertified_serials.setdefault(enrolled.name, set()).add(serial)
+    _record_member(roster, replace(enrolled, serial=serial, first_serial=first_serial), models)
+
+
+def _record_member(roster: Roster, member: Enrollment, models: dict[str, RowCeilings]) -> None:
+    roster.revoked_members.pop(member.name, None)
+    roster.members[member.name] = replace(
+        member,
+        row_ceilings=models.get(DEFAULT_MODEL),
+        models=None if list(models) == [DEFAULT_MODEL] else models,
+    )

@@ -1,6 +1,8 @@
 """The next generation's replicas are the current one's, with the roster's pending changes.
 
 `enroll` and `revoke` record a change, and `reconfigure` clears it once a generation has it.
+A replica's key is valid exactly while the generation or a pending change names it. That is derived
+and never stored, so no cancelled or interrupted command leaves a key in a wrong state.
 """
 
 from pathlib import Path
@@ -31,6 +33,22 @@ def list_pending_changes(roster: Roster, generation: Generation) -> dict[int, Vo
         replica_id: voter
         for replica_id, voter in roster.replica_changes.items()
         if voter != omit_voter_id(generation.get_voter(replica_id))
+    }
+
+
+def list_revoked_tokens(roster: Roster, generation: Generation) -> set[int]:
+    """Return the tokens of the roster's replica keys that no replica may use."""
+    changes = list_pending_changes(roster, generation)
+    voters = [voter for voter in generation.voters if changes.get(voter.replica_id, voter)]
+    key_digests = {voter.key_digest for voter in (*voters, *filter(None, changes.values()))}
+    # Generation 0 names no key. A key with `replaced_tokens` was enrolled for a later generation.
+    initial_names = {str(voter.replica_id) for voter in voters if not voter.key_digest}
+    identities = [item.identity for item in roster.certificates if item.identity.role == "replica"]
+    return {item.key_token for item in identities} - {
+        item.key_token
+        for item in identities
+        if format_key_digest(item) in key_digests
+        or (item.name in initial_names and not item.replaced_tokens)
     }
 
 
@@ -81,8 +99,7 @@ def record_removal(operator: OperatorConfig, name: str) -> None:
     generation = operator.get_generation()
     with edit_roster(operator.directory) as roster:
         voters = {str(voter.replica_id): voter for voter in list_next_voters(roster, generation)}
-        certificates = roster.list_certificates("replica", name)
-        if name not in voters and not certificates:
+        if name not in voters and not roster.list_certificates("replica", name):
             raise ProvisioningError(
                 f"there is no replica {name!r}; the ids are {', '.join(voters)}"
             )
@@ -91,8 +108,6 @@ def record_removal(operator: OperatorConfig, name: str) -> None:
                 f"replica {name} is the only one; replace it with `fedauc enroll --role replica "
                 "--output` and `fedauc reconfigure`"
             )
-        for certificate in certificates:
-            certificate.is_revoked = True
         roster.replica_changes[int(name)] = None
         if name in voters:
             roster.removed_replicas[int(name)] = voters[name]
@@ -104,14 +119,10 @@ def cancel_changes(operator_directory: Path) -> None:
 
 
 def complete_changes(operator_directory: Path, generation: Generation) -> None:
-    """Clear the changes that `generation` has, and mark each replica key without a use revoked."""
+    """Clear the changes that `generation` has, and remember its addresses."""
     with edit_roster(operator_directory) as roster:
         roster.replica_changes = list_pending_changes(roster, generation)
-        voters = [*generation.voters, *filter(None, roster.replica_changes.values())]
-        key_digests = {voter.key_digest for voter in voters}
-        for certificate in roster.certificates:
-            if certificate.identity.role == "replica":
-                certificate.is_revoked = format_key_digest(certificate.identity) not in key_digests
+        roster.removed_replicas |= {voter.replica_id: voter for voter in generation.voters}
 
 
 def validate_addresses(replicas: list[ReplicaAddress]) -> None:

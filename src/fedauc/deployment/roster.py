@@ -30,7 +30,7 @@ class RosterError(FedaucError):
 class IssuedCertificate(msgspec.Struct):
     identity: Identity
     public_key: bytes
-    is_revoked: bool = False
+    is_revoked: bool = False  # Not used for a replica. See `replica_changes.list_revoked_tokens`.
     is_revocation_pending: bool = False  # From `mark_revoked` until the cluster's confirmation.
 
     def __post_init__(self) -> None:
@@ -45,21 +45,35 @@ class Roster(msgspec.Struct, kw_only=True):
     # Revoked members of named models, so that a new key returns to the same models.
     revoked_members: dict[str, Enrollment] = {}
     certificates: list[IssuedCertificate] = []
+    # By member: the serials of enrollments that `certificates` lacks, such as a restored roster
+    # finds in the log. Each is the member's enrollment in `members`, or is superseded by that.
+    uncertified_serials: dict[str, set[int]] = {}
     # The cluster's at the last contact, with the revocations that `mark_revoked` has recorded.
     allowlist: Allowlist = Allowlist()
     # By replica ID. See `fedauc.deployment.replica_changes`.
     replica_changes: dict[int, Voter | None] = {}
-    removed_replicas: dict[int, Voter] = {}
+    removed_replicas: dict[int, Voter] = {}  # The last voter of each ID, for its address.
     other_revoked_serials: list[int] | msgspec.UnsetType = msgspec.UNSET  # Only in format 2.
 
-    def list_superseded_serials(self) -> dict[str, set[int]]:
-        """Return the serials of each enrolled member's earlier certificates."""
-        serials: dict[str, set[int]] = {}
+    def list_member_serials(self) -> dict[str, set[int]]:
+        """Return the serials of each name's enrollments that this roster knows."""
+        serials = {name: set(items) for name, items in self.uncertified_serials.items()}
         for identity in (item.identity for item in self.certificates):
-            member = self.members.get(identity.name)
-            if identity.role == "member" and member and identity.serial != member.serial:
+            if identity.role == "member":
                 serials.setdefault(identity.name, set()).add(identity.serial)
         return serials
+
+    def list_superseded_serials(self) -> dict[str, set[int]]:
+        """Return the serials of each enrolled member's earlier enrollments."""
+        return {
+            name: superseded
+            for name, serials in self.list_member_serials().items()
+            if name in self.members and (superseded := serials - {self.members[name].serial})
+        }
+
+    def is_certified(self, name: str) -> bool:
+        """Return whether a certificate was issued with the newest enrollment of member `name`."""
+        return self.members[name].serial not in self.uncertified_serials.get(name, ())
 
     def list_certificates(self, role: Role, name: str) -> list[IssuedCertificate]:
         return [

@@ -23,6 +23,8 @@ class ReplicaReport(msgspec.Struct, frozen=True):
 class GetReport(Message, frozen=True):
     """Returns a `ReplicaReport`."""
 
+    checks_disk: bool = False  # The replica first writes and syncs a file in its directory.
+
 
 class AuthorityRequest(Message, frozen=True):
     delegation: bytes  # See `sign_delegation`. A replica without a log knows of no revocation.
@@ -33,6 +35,7 @@ class CheckArchive(AuthorityRequest, frozen=True):
 
     url: str
     may_create: bool
+    required_index: int = 0  # If positive, the archive must have no gap, and reach this entry.
 
 
 class PrepareGeneration(AuthorityRequest, frozen=True):

@@ -55,6 +55,7 @@ class Change(ABC):
         with self.survey:
             await self.change_generation()
             await self._wait_for_service()
+            await self.check_archived_entries(self.get_commit_index())
         return self.parent
 
     @abstractmethod
@@ -96,6 +97,18 @@ class Change(ABC):
                     f"replica {voter.replica_id} finds another archive at {self.archive_url} than "
                     "the other machines; all must share one"
                 )
+
+    async def check_archived_entries(self, last_index: int) -> None:
+        """List a requested archive, because a leader does not notice a gap before its end."""
+        if self.request.archive_url:
+            request = CheckArchive(self.delegation, self.archive_url, False, max(last_index, 1))
+            await self.survey.call_replica(
+                self.find_leader() or self.present_voters[0], request, str
+            )
+
+    def get_commit_index(self) -> int:
+        reports = filter(None, map(self.survey.get_report, [*self.parent.voters, *self.voters]))
+        return max((report.status.commit_index for report in reports), default=0)
 
     def find_leader(self) -> Voter | None:
         # The leader may already use the key of its pending enrollment.

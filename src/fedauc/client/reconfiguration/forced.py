@@ -5,11 +5,12 @@ import asyncio
 from fedauc.client.operator.key_changes import create_roster_request
 from fedauc.client.reconfiguration.change import Change, format_ids
 from fedauc.deployment.archive_store import ArchiveStore, ArchiveStoreError
+from fedauc.deployment.replica_changes import complete_changes
 from fedauc.deployment.roster import mark_replaced
 from fedauc.pki.authority_signatures import sign_generation
 from fedauc.protocol.generation_messages import PrepareGeneration, RequireRevocations
 from fedauc.replication.contract.archive import ArchiveEnd, archive_generation, read_archive_end
-from fedauc.replication.contract.generation import Generation, GenerationError
+from fedauc.replication.contract.generation import GenerationError
 from fedauc.replication.generations.planning import ForcedPlan, plan_forced_generation
 
 
@@ -40,16 +41,17 @@ class ForcedChange(Change):
             self.request.discarded_digests,
         )
         self._confirm_plan(plan)
-        await self._require_revocations(plan.generation)
+        await self._require_revocations(plan)
+        complete_changes(self.config.directory, self.parent)  # The plan can omit its voters.
         generation = sign_generation(self.authority, plan.generation)
         if self.archive_url:
             archive_generation(ArchiveStore(self.archive_url), generation)
         pin.observe_generation(generation)
         await asyncio.Event().wait()
 
-    async def _require_revocations(self, generation: Generation) -> None:
+    async def _require_revocations(self, plan: ForcedPlan) -> None:
         """The base can lack some, and the generation serves as soon as it is signed."""
-        if generation.base and generation.base.replica_id is not None:
+        if plan.warnings:  # Otherwise the base shows which keys have connected.
             mark_replaced(self.config.directory)
         request = RequireRevocations(self.delegation, create_roster_request(self.config.directory))
         for voter in self.present_voters:

@@ -1,10 +1,14 @@
-"""A planned record is proposed only once enough of its voters have the log to elect a leader."""
+"""A planned record is proposed only once enough of its voters can elect a leader.
+
+A voter counts if it can sync a file, reaches the leader, and has synced the committed entries.
+"""
 
 import asyncio
 import time
 
-from fedauc.client.reconfiguration.change import Change, format_ids
+from fedauc.client.reconfiguration.change import Change, ChangeRequest, format_ids
 from fedauc.client.reconfiguration.survey import POLL_SECONDS
+from fedauc.deployment.config import OperatorConfig
 from fedauc.errors import FedaucError
 from fedauc.pki.authority_signatures import sign_generation
 from fedauc.protocol.generation_messages import PrepareGeneration, ProposeGeneration, ReplicaReport
@@ -17,24 +21,33 @@ _FORCE_ADVICE = "If no majority can return, use `fedauc recover` and `fedauc rec
 
 
 class PlannedChange(Change):
+    def __init__(self, config: OperatorConfig, request: ChangeRequest) -> None:
+        super().__init__(config, request)
+        self._disk_errors: dict[int, str] = {}  # By replica ID.
+
     async def change_generation(self) -> None:
         parent, survey = self.parent, self.survey
         await self.find_present_voters()
         discarded = self._list_discarded()
         key_digests = [survey.identify_voter(voter).key_digest for voter in self.voters]
         if self.archive_url:
-            await self.check_archive(may_create=self.request.archive_url is not None)
+            # A current archive without its identity is lost, and must not pass for a new one.
+            await self.check_archive(may_create=self.archive_url != parent.archive_url)
+        await self._omit_voters_without_disk()
         survey.set_request(
             PrepareGeneration(self.delegation, parent, self.archive_url, key_digests)
         )
         voters = await self._identify_voters()
         if (voters, self.archive_url, discarded) == (parent.voters, parent.archive_url, []):
             return
-        self._require_first_quorum(voters)
+        self._require_first_quorum()
         self._confirm_losses(discarded)
         self.request.report_step(f"copying the log to replicas {format_ids(self.present_voters)}")
         for _ in range(CATCH_UP_PASS_COUNT):
-            await self._wait_for_copies()
+            copied_index = await self._wait_for_copies()
+        await self.check_archived_entries(copied_index)
+        await self._omit_voters_without_disk()
+        self._require_first_quorum()
         await self._propose_record(voters, discarded)
 
     def _list_discarded(self) -> list[Generation]:
@@ -55,13 +68,31 @@ class PlannedChange(Change):
             raise GenerationError(reason)
         return tuple(map(survey.identify_voter, self.voters))
 
-    def _require_first_quorum(self, voters: tuple[Voter, ...]) -> None:
+    async def _omit_voters_without_disk(self) -> None:
+        """Entering a generation writes to the disk, even if the replica has nothing to copy."""
+        voters = self.present_voters
+        errors = await asyncio.gather(*map(self.survey.describe_disk_error, voters))
+        for voter, error in zip(voters, errors, strict=True):
+            if error:
+                self._disk_errors[voter.replica_id] = error
+                self.request.absent_voters.append(voter)
+                if self.pending_changes.get(voter.replica_id):
+                    raise GenerationError(error)
+                self.request.report_step(f"warning: {error}")
+        self.present_voters = [item for item in voters if item.replica_id not in self._disk_errors]
+
+    def _require_first_quorum(self) -> None:
+        voters = self.voters
         # A replica of generation 0 has no voter ID until it answers.
         required_count = FIRST_QUORUM_SIZES[len(voters)] if self.parent.number else len(voters)
         if len(self.present_voters) < required_count:
+            reasons = [
+                self._disk_errors.get(voter.replica_id) or self.survey.describe_absence([voter])
+                for voter in voters
+            ]
             raise GenerationError(
                 f"the next generation needs {required_count} of its {len(voters)} replicas, but "
-                f"{self.survey.describe_absence(self.voters)}. Start each, replace it with `fedauc "
+                f"{'; '.join(filter(None, reasons))}. Start each, replace it with `fedauc "
                 f"enroll`, or remove it with `fedauc revoke`. {_FORCE_ADVICE}"
             )
 
@@ -75,20 +106,29 @@ class PlannedChange(Change):
         for question in questions:
             self.request.confirm_step(question)
 
-    async def _wait_for_copies(self) -> None:
-        """Wait until the voters and any archive have what the leader has committed so far."""
+    def _get_copied_index(self, voter: Voter, required_index: int) -> int:
+        if not (report := self.survey.get_report(voter)):
+            return 0
+        if report.role == "voter" and report.status.leader_id is None:
+            # Its peers refuse a changed key until the record names it. It then copies the rest.
+            current = self.parent.get_voter(voter.replica_id)
+            has_new_key = current and current.key_digest not in ("", voter.key_digest)
+            return required_index if has_new_key else 0
+        return min(report.commit_index, report.durable_position[1])
+
+    async def _wait_for_copies(self) -> int:
+        """Return the leader's commit index of now, once the voters and any archive reach it."""
         survey = self.survey
         if reason := await survey.wait_for_condition(self.describe_missing_leader):
             raise GenerationError(f"{reason}. {_FORCE_ADVICE}")
-        reports = filter(None, map(survey.get_report, [*self.parent.voters, *self.voters]))
-        required_index = max(report.status.commit_index for report in reports)
+        required_index = self.get_commit_index()
 
         def list_copies() -> list[tuple[int, str]]:
             """Return each copy's last index and its description."""
-            copies = []
-            for voter in self.present_voters:
-                report = survey.get_report(voter)
-                copies.append((report.commit_index if report else 0, self.describe_voter(voter)))
+            copies = [
+                (self._get_copied_index(voter, required_index), self.describe_voter(voter))
+                for voter in self.present_voters
+            ]
             if self.archive_url:
                 leader = self.find_leader()
                 if leader and (report := survey.get_report(leader)):
@@ -106,6 +146,7 @@ class PlannedChange(Change):
             describe_delay, lambda: sum(min(index, required_index) for index, _ in list_copies())
         ):
             raise GenerationError(f"the generation is unchanged, because {reason}")
+        return required_index
 
     async def _propose_record(self, voters: tuple[Voter, ...], discarded: list[Generation]) -> None:
         """Propose to each new leader, until a replica reports the commit and the pin moves."""

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Self
 
@@ -68,17 +69,33 @@ class Survey:
         return self._endpoints[self._get_location(voter)].connection
 
     async def call_replica(
-        self, voter: Voter, request: CheckArchive | RequireRevocations, result_type: type[Result]
+        self,
+        voter: Voter,
+        request: GetReport | CheckArchive | RequireRevocations,
+        result_type: type[Result],
     ) -> Result:
         """A replica that restarts meanwhile is asked again."""
-        deadline = time.monotonic() + self._timeout_seconds
-        while True:
-            try:
-                return await self.get_connection(voter).call_replica(request, result_type)
-            except UnavailableError:
-                if time.monotonic() > deadline:
-                    raise
-            await asyncio.sleep(POLL_SECONDS)
+        connection, error = self.get_connection(voter), None
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self._timeout_seconds):
+                while True:
+                    try:
+                        return await connection.call_replica(request, result_type)
+                    except UnavailableError as caught:
+                        error = caught
+                    await asyncio.sleep(POLL_SECONDS)
+        subject = "its archive" if isinstance(request, CheckArchive) else "its disk"
+        raise error or UnavailableError(
+            f"{connection.name} has waited for {subject} for {self._timeout_seconds:g} s"
+        )
+
+    async def describe_disk_error(self, voter: Voter) -> str:
+        """Return "" once the replica has synced a file."""
+        try:
+            await self.call_replica(voter, GetReport(checks_disk=True), ReplicaReport)
+        except FedaucError as error:
+            return str(error)
+        return ""
 
     def get_report(self, voter: Voter) -> DirectoryReport | None:
         answer = self._get_answer(voter)

@@ -1,6 +1,8 @@
 """Only the authority changes a replica's role, and only the keys that it names copy the log."""
 
 import asyncio
+import os
+import tempfile
 from collections.abc import Callable
 
 import msgspec
@@ -8,7 +10,7 @@ import msgspec
 from fedauc.client.operator.generation_connection import GenerationConnection
 from fedauc.coordinator.api.leader_log import create_author
 from fedauc.coordinator.storage.required_revocations import save_required_revocations
-from fedauc.deployment.archive_store import ArchiveStore
+from fedauc.deployment.archive_store import ArchiveStore, ArchiveStoreError
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.errors import FedaucError
 from fedauc.pki.generation_pin import format_key_digest
@@ -72,6 +74,8 @@ class GenerationApi:
         match request:
             case api.FetchEntries():
                 return self._log.answer_fetch(request.request)
+            case api.GetReport(checks_disk=True):
+                await asyncio.to_thread(self._check_disk)
             case api.CheckArchive():
                 return await asyncio.to_thread(self._check_archive, request)
             case api.RequireRevocations(request=revoke):
@@ -97,7 +101,24 @@ class GenerationApi:
 
     def _check_archive(self, request: api.CheckArchive) -> str:
         store, cluster_id = ArchiveStore(request.url), self._config.cluster_id
-        return store.initialize(cluster_id) if request.may_create else store.read_token(cluster_id)
+        token = store.initialize(cluster_id) if request.may_create else store.read_token(cluster_id)
+        if request.required_index:
+            try:
+                store.check_completeness()
+            except ArchiveStoreError as error:
+                raise GenerationError(f"{error}. To copy the log again, name a new URL") from error
+            if not store.has_object(request.required_index):
+                raise GenerationError(
+                    f"archive {store.url} lacks entry {request.required_index}. To copy the log "
+                    "again, name a new URL"
+                )
+        return token
+
+    def _check_disk(self) -> None:
+        for directory in self._config.directory, self._config.log_directory:
+            with tempfile.TemporaryFile(buffering=0, dir=directory) as file:
+                file.write(b"\0")
+                os.fsync(file.fileno())
 
 
 class LogFetcher:
