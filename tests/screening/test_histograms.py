@@ -67,6 +67,33 @@ def test_attack_stays_within_the_margin(consortium, honest_results, attack):
     assert {index for index, _ in list_findings(results)} <= set(HOSTILE_MEMBERS)
 
 
+def test_large_set_that_adds_noise_only_to_the_boosting_stage_loses_most_of_its_weight():
+    consortium = create_rule_consortium([(6000, 9000)] * 2 + [(750, 1100)] * 38)
+    create_trainer = create_hostile_factory(consortium, (0, 1), ["shared_noise@0.12"], 6)
+    settings = create_settings(rounds=18, boosting_rounds=12)
+    results = run_rounds(
+        consortium, settings, create_trainer=create_trainer, evaluation_interval=99
+    )
+    multipliers = [list(result.snapshot.multipliers[:2]) for result in results]
+    assert np.mean(multipliers[-6:]) < 16 / 8
+
+
+@pytest.mark.parametrize(
+    ("attacks", "rounds"),
+    [
+        (["leaf_noise@0.4"], slice(12, None)),
+        (["shared_noise@0.1"], slice(12)),
+        (["isotropic_noise@0.15", f"stop@{NETWORK_ROUND_COUNT + 3}"], slice(3)),
+    ],
+    ids=["leaves", "whole-stage", "counting-rounds"],
+)
+def test_small_set_that_adds_noise_loses_most_of_its_weight(consortium, attacks, rounds):
+    results = run_stage(consortium, [*attacks, "count_inflation"])
+    multipliers = get_multipliers(results)
+    assert multipliers[rounds, HOSTILE_MEMBERS].mean() < 0.15
+    assert np.delete(multipliers, HOSTILE_MEMBERS, axis=1).mean() > 0.94
+
+
 def test_attack_exceeds_the_margin_without_screening(consortium, honest_results):
     results = run_stage(consortium, ["ipm"], screening=ScreeningSettings(enabled=False))
     assert results[-1].metrics.auc < honest_results[-1].metrics.auc - MARGINS[0].small_set

@@ -5,7 +5,8 @@ norm or along the proposed leaf values. The center and the typical distance are 
 members, so neither drift nor a hostile minority moves them far.
 
 Lowering an honest member biases the rules against its region, which raises its distance. So a brief
-excess spends a member's credit, and a lasting small one a budget that all members share.
+excess spends a member's credit, and a lasting small one a budget that all members share. Neither
+applies to correlation.py, which comes last.
 See journal/decisions/screening-histograms.md.
 """
 
@@ -18,6 +19,11 @@ from fedauc.screening.alignment import compute_alignment_factors, record_alignme
 from fedauc.screening.budget import select_restored
 from fedauc.screening.cohort import Vector
 from fedauc.screening.confirmation import compute_confirmed_shares
+from fedauc.screening.correlation import (
+    CORRELATION_PARTS,
+    CorrelationInputs,
+    update_correlation_factors,
+)
 from fedauc.screening.findings import EVIDENCE_KEY, record_evidence
 from fedauc.screening.interface import CELLS, LEAVES, MULTIPLIER_DENOMINATOR, SUPPORT
 from fedauc.screening.messages import UPDATE_DTYPE, ScreeningReply, ScreeningRequest
@@ -47,7 +53,7 @@ class Terms(NamedTuple):
 
     distances: Vector  # How far each term moves its sum.
     limits: Vector  # How far it may.
-    typical_norms: Vector  # Of the term's own residual in the cells.
+    typical_norms: Vector  # Of the term's own residual.
     supports: Vector  # Its signed product with the proposed values, on the scale of `distances`.
     is_grouped: NDArray[np.bool_]
 
@@ -76,14 +82,19 @@ def screen_histograms(request: ScreeningRequest, products: Vector) -> ScreeningR
     if NormScreen.name in states:
         is_lowered = ~is_restored & (confirmed_shares == 0)
         reasons = _record_findings(terms, states[EVIDENCE_KEY], is_lowered)
-    numerators = np.rint(MULTIPLIER_DENOMINATOR * multipliers.clip(floors)).astype(np.uint8)
+    multipliers = multipliers.clip(floors)
+    if request.step and CORRELATION_PARTS.keys() <= states.keys():
+        class_weights = updates["class_weights"]
+        inputs = CorrelationInputs(products, class_weights, terms.typical_norms, request.step)
+        multipliers *= update_correlation_factors(states, inputs, multipliers)
+    numerators = np.rint(MULTIPLIER_DENOMINATOR * multipliers).astype(np.uint8)
     for has_class in updates["class_weights"].T > 0:
         if not numerators[has_class].any():  # No decision empties a class.
             numerators[has_class] = 1
     if NoiseScreen.name in states:
         weights = updates["class_weights"] * numerators[:, None].astype(np.float64)
         oppositions = terms.supports @ (-1, 1) / (np.hypot(*terms.limits[..., -1].T) + TINY)
-        arguments = products[..., CELLS], weights, terms.typical_norms, oppositions
+        arguments = products[..., CELLS], weights, terms.typical_norms[..., 0], oppositions
         record_alignments(states[NoiseScreen.name], *arguments, confirmed_shares)
     return ScreeningReply(
         numerators.tobytes(), {key: row.tobytes() for key, row in states.items()}, reasons
@@ -130,8 +141,8 @@ def _record_findings(
 
 def _measure_terms(updates: np.ndarray, products: Vector, multipliers: Vector) -> Terms:
     weights = updates["class_weights"].astype(np.float64)
-    distances, limits = np.zeros((2, *weights.shape, len(MAX_RATIOS)))
-    typical_norms, supports = np.zeros((2, *weights.shape))
+    distances, limits, typical_norms = np.zeros((3, *weights.shape, len(MAX_RATIOS)))
+    supports = np.zeros(weights.shape)
     terms = Terms(distances, limits, typical_norms, supports, np.zeros(weights.shape, np.bool_))
     for class_index in np.flatnonzero(weights.any(axis=0)):
         holders = np.flatnonzero(weights[:, class_index]), class_index
@@ -146,7 +157,7 @@ def _measure_terms(updates: np.ndarray, products: Vector, multipliers: Vector) -
         # A dominant group is mostly the median itself, so its distance is no sample.
         votes = votes / row_counts**0.5 * ((residuals == 0).mean(axis=1) < 1 / 2) + TINY
         typical = _fit_distances(_compute_distances(residuals), row_counts, votes)
-        typical_norms[holders] = typical[:, 0]
+        typical_norms[holders] = typical
         # Each class is relative to its own center, because the step gives both the same total.
         scales = shares[:, None] / (_compute_distances(center)[0] + TINY)
         distances[holders] = scales * _compute_distances(residuals)

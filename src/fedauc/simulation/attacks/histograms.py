@@ -36,6 +36,17 @@ class LeafReversal(HistogramAttack):
         return offsets
 
 
+class LeafNoise(AnyStageAttack):
+    """Add `isotropic_noise` only to the leaves' sums. `strength` has that attack's unit."""
+
+    default_strength = 0.2
+
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
+        if isinstance(view, HistogramView):
+            end = 2 * len(view.request.proposed_values)
+            update.gradients[:, :end] += self.strength * view.isotropic_noise[:, :end]
+
+
 class LeafSpike(HistogramAttack):
     """Aim at one cell: exaggerate the value of one random leaf, with the offsets of all leaves."""
 

@@ -16,6 +16,7 @@ from fedauc.masking.quantization import Vectors, quantize_vectors
 from fedauc.screening import scores
 from fedauc.screening.interface import RANDOM_VECTOR_COUNT, Finding
 from fedauc.screening.leader import create_boosting_state
+from fedauc.screening.messages import StepSummary
 from fedauc.training.boosting.vectors import (
     compute_class_masses,
     create_histogram_vectors,
@@ -152,9 +153,10 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
     ) -> PreparedHistograms:
         request, step_means = problem.request, problem.step_means
         values = create_histogram_vectors(request, step_means, generator)
-        masses = compute_class_masses(request, step_means).astype(np.float32)
+        masses = tuple(compute_class_masses(request, step_means).tolist())
         support_error = estimate_support_error(request, problem.step_rows)
-        self.screening.record_step_means(step_means / masses[:, None], support_error)
+        summary = StepSummary([], support_error, masses, request.fold_index is not None)
+        self.screening.record_step_means(step_means, summary)
         return PreparedHistograms(problem, quantize_vectors(values, RANDOM_VECTOR_COUNT, generator))
 
     def compute_class_means(

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.scores import interpolate_table
-from fedauc.screening.interface import CELLS, LEAVES, SUPPORT, VECTOR_COUNT
+from fedauc.screening.interface import CELLS, LEAVES, MASS_INDEX, SUPPORT, VECTOR_COUNT
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.rows import ScoredRows
 
@@ -22,7 +22,7 @@ MIN_CELL_SHARE = 0.002  # Of a class's mass. The step rows cannot measure a smal
 def create_histogram_vectors(
     request: RoundRequest, step_means: FloatArray, generator: np.random.Generator
 ) -> FloatArray:
-    """Return [VECTOR_COUNT, request.length]. `generator` must be secret."""
+    """Return [VECTOR_COUNT + 1, request.length]. `generator` must be secret."""
     values, scales = request.proposed_values.astype(np.float64), request.scales.astype(np.float64)
     end, probe_starts = 2 * len(values), request.cell_starts[request.segment_starts]
     means = (step_means / compute_class_masses(request, step_means)[:, None]).mean(axis=0)
@@ -32,7 +32,7 @@ def create_histogram_vectors(
     step_variance = leaf_shares @ values**2 + 1e-3
     squared_steps = np.square(means[1:end:2] / leaf_shares) + step_variance
     cell_variances = cell_scales**2 * (means[end:] / cell_scales + MIN_CELL_SHARE)
-    vectors = np.zeros((VECTOR_COUNT, request.length), np.float32)
+    vectors = np.zeros((VECTOR_COUNT + 1, request.length), np.float32)
     for block, variances in (
         (vectors[CELLS, end:], cell_variances),
         (vectors[LEAVES, :end:2], leaf_scales**2 * leaf_shares / (1 - OVERLAP_VARIANCE_SHARE)),
@@ -40,6 +40,8 @@ def create_histogram_vectors(
     ):
         block[:] = generator.standard_normal(block.shape) / np.sqrt(len(variances) * variances)
     vectors[SUPPORT, :end:2] = values / leaf_scales / step_variance**0.5
+    # The step divides each class by this mean over the root's segments.
+    vectors[MASS_INDEX, end : probe_starts[1]] = 1 / request.segment_counts[0]
     return vectors
 
 
