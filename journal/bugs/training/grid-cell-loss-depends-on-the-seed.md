@@ -13,7 +13,20 @@ The test had one seed, and the loss varies between seeds by more than its limit.
 | 12 to 17 | Not measured | -.0091, -.0018, -.0036, -.0045, -.0054, -.0023 |
 
 The mean of the 18 seeds is .0003. Three default jobs end near an AUC of .807 after 26 to 29 rounds, one at .818, and the
-others at .826 to .831. Why they stop there was not investigated.
+others at .826 to .831.
+
+**Why they stop there.** The table has no row identity, so equal rows share a part of the split. All 375 copies of the frequent fraud row
+are report rows, and the step and validation rows have none, although it is a fifth of the members' fraud. Without it, the steps oscillate with a period
+of about 14 rounds, between .825 and .805. The validation rows fall by about .02 too, which the selection takes for sampling error with 223 fraud rows. A plateau
+is a gain below a limit, so a fall ends each phase, and a job can end in a trough.
+
+| Seeds 0 to 11 | Final AUC below the job's best version |
+|---|---|
+| Equal rows share a part | .008, .016, .016 and .022 in four seeds; at most .002 in the others |
+| The same rows, divided at random | At most .001 in all |
+
+Dividing equal rows would put one transaction's copies into both parts, and change the split of stored models, so it was not done. With an `id_column`, distinct
+transactions are divided by their IDs.
 
 **Tests.** That test now applies the same limit to the mean of seeds 0 to 4, which is weaker than its claim for seed 0.
 `test_no_seed_loses_auc_with_frequent_rows_in_one_grid_cell` applies it to each of them, and is an expected failure.

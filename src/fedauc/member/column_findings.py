@@ -1,4 +1,4 @@
-"""A column's drift is a finding. Only another unit, or another spelling of a flag, is a fault.
+"""A column's drift is a finding. Only another unit, sign or spelling of a flag is a fault.
 
 See journal/decisions/stateless-member-checks.md.
 """
@@ -35,6 +35,7 @@ from fedauc.data.partitions.samples import Partition, RowCounts, sum_row_counts
 from fedauc.data.partitions.summary import PartitionSummary, summarize_partitions
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_finding import PartitionFinding
+from fedauc.member.reversed_days import is_negated, select_whole_days
 from fedauc.protocol.data_report import DataFinding
 
 # The operator chooses the categories, so an exact share of unknown values would answer any count
@@ -74,8 +75,10 @@ def check_columns(
         faults = []
         if kind == "scale" and column not in map(normalize_column_name, spec.ranges):
             faults = _list_unit_faults(results, holdout.values[columns.index(column)], partitions)
+        if kind == "distribution":
+            faults = _list_sign_faults(results, holdout.values[columns.index(column)], partitions)
         # Files that a column divides, as by date, differ from the table in both directions.
-        if kind != "distribution" or len({item.shift.direction for item in results}) == 1:
+        if faults or kind != "distribution" or len({item.shift.direction for item in results}) == 1:
             yield _summarize_results(column, faults or results, bool(faults), partitions)
 
 
@@ -191,6 +194,16 @@ def _list_unit_faults(
     # One of several partitions may hold the table's largest amounts, such as wire transfers.
     low, high = holdout_values[EXTREME_MAGNITUDES]
     return [item for item in results if not low <= item.values[MAGNITUDES][1] <= high]
+
+
+def _list_sign_faults(
+    results: list[_Result], holdout_values: Values, partitions: list[Partition]
+) -> list[_Result]:
+    negated = [
+        item for item in results if item.partitions and is_negated(item.values, holdout_values)
+    ]
+    found = set(select_whole_days({p for item in negated for p in item.partitions}, partitions))
+    return [item for item in negated if found.issuperset(item.partitions)]
 
 
 def _summarize_results(

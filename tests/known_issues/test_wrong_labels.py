@@ -1,0 +1,52 @@
+"""Mistakes in a member's labels that its checks cannot leave out, or cannot undo."""
+
+import numpy as np
+import pytest
+
+from fedauc.data.encoding.rows import MemberRows
+from fedauc.training.contract.settings import TrainingSettings
+from testing.in_process import Consortium, run_rounds
+from testing.window_bank import ROW_COUNT, WindowBank
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check compares the classes")
+def test_day_whose_labels_are_offset_by_a_row_is_not_used(tmp_path):
+    bank = WindowBank(tmp_path, fraud_count=100)
+    bank.run_day(lambda columns: {"label": np.roll(columns["label"], 1)}, fraud_count=100)
+    assert bank.row_count == (len(bank.paths) - 1) * ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the day cannot be told apart")
+def test_inverted_day_without_a_date_is_not_used(tmp_path):
+    bank = WindowBank(tmp_path, day_count=0)
+    tables = {f"part-{index}": bank.draw_table() for index in range(5)}
+    tables["part-5"] = bank.draw_table(lambda columns: {"label": ~columns["label"]})
+    assert bank.count_excluded_rows(tables) == ROW_COUNT
+
+
+def create_consortium(lost_count):
+    """The first member alone has the second fraud pattern, and loses `lost_count` of its labels."""
+    generator = np.random.default_rng(0)
+
+    def draw_rows(row_count, pattern_index=None):
+        rows = generator.standard_normal((row_count, 4), np.float32)
+        return (
+            rows if pattern_index is None else rows + 2 * np.eye(4, dtype=np.float32)[pattern_index]
+        )
+
+    classes = [[draw_rows(500, int(index == 0)), draw_rows(3000)] for index in range(4)]
+    lost_rows, classes[0][0] = np.split(classes[0][0], [lost_count])
+    classes[0][1] = np.concatenate([classes[0][1], lost_rows])
+    members = [MemberRows(*rows, tuple(map(len, rows))) for rows in classes]
+    features = np.concatenate([draw_rows(1500, 0), draw_rows(500, 1), draw_rows(8000)])
+    return Consortium(members, features, np.arange(len(features)) < 2000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cold start loses 0.013 AUC")
+def test_cold_start_keeps_the_pattern_of_a_bank_that_has_lost_most_labels():
+    settings = TrainingSettings(rounds=15, boosting_rounds=0, reference_fraction=0.05)
+    expected, actual = (
+        list(run_rounds(create_consortium(lost_count), settings))[-1].metrics.auc
+        for lost_count in (0, 400)
+    )
+    assert actual > expected - 0.003
