@@ -10,8 +10,11 @@
   column with under 100 rows is refused as not measurable. In the tester's job, day 1 is refused, and the models of days
   2 to 9 alert on 0.068% to 0.083%. With prompt labels, or the column on all days, all five jobs were promoted, at
   0.092% to 0.114%.
+- **A gap in the first fix:** the same column without `features.optional` was not measured. Missing values often predict
+  fraud, so measuring every required column would refuse clean jobs. The client now names those that the newest rows
+  have more often than the table. That needs a split by day.
 - **Rejected:** comparing the two groups' alert rates directly: a column that only online payments have would fail
-  although it changes no score. Comparing the newest day with the others needs a timestamp, and misses a column that
+  although it changes no score. Comparing only the newest day with the others needs a timestamp, and misses a column that
   only one bank has. Neither was run.
 - **Cost:** one more scoring pass in a job's last version, if it has such a column. A column that only some kinds of
   transaction have, and that triples their alerts, needs one `fedauc promote`.

@@ -119,6 +119,20 @@ def test_models_are_compared_on_all_report_rows_if_too_few_are_new_to_both(
     assert not scored.findings
 
 
+@pytest.mark.parametrize("values", [np.arange(50.0), ["passed", "failed"]])
+@pytest.mark.parametrize(("day_count", "is_found"), [(1, True), (8, True), (14, False)])
+def test_column_that_only_the_newest_days_have_is_found(tmp_path, values, day_count, is_found):
+    """On each of its days, a third of the rows lack it."""
+    table = create_table(0, 1000, 13_000)
+    days, indexes = np.arange(len(table)) % 14, np.arange(len(table))
+    is_missing = (days < 14 - day_count) | (indexes // 14 % 3 == 0)
+    cells = pa.array(np.random.default_rng(0).choice(values, len(table)), mask=is_missing)
+    table = set_column(set_column(table, "event_time", FIRST_DAY + days * 86_400), "new", cells)
+    pq.write_table(table, path := tmp_path / "holdout.parquet")
+    findings = check_job(JobSpec(holdout=str(path))).findings
+    assert [(item.column, item.is_fault) for item in findings] == [("new", False)] * is_found
+
+
 def test_table_without_the_rows_for_a_recorded_recall_is_refused(tmp_path):
     models = create_models(create_table(0, 600, 2400), tmp_path / "first.parquet")
     assert list_verdicts(models, create_table(1, 600, 2000), tmp_path) == [False] * 3

@@ -7,8 +7,10 @@ from msgspec.structs import replace
 
 from fedauc.algorithms.model import ModelSettings
 from fedauc.data.features.spec import FeatureSpec, NumericFeature
+from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, Promotion, SubmitJob
+from fedauc.rounds.policy.model_comparison import RECENT_COLUMN
 from fedauc.rounds.state.records import ChunkStored, compute_digest
 from fedauc.training.holdout.chunks import encode_holdout_chunks
 from fedauc.training.holdout.optional_columns import OptionalColumnEffects
@@ -24,7 +26,9 @@ LABELS = np.arange(31_000) < 1000
 FEATURES = np.concatenate([generate_rows(7, 1000, 1), generate_rows(8, 30_000, 0)])
 
 
-def start_job(system, baseline_scores=FEATURES[:, 0], features=FEATURES, optional_columns=()):
+def start_job(
+    system, baseline_scores=FEATURES[:, 0], features=FEATURES, optional_columns=(), findings=()
+):
     coordinator, state = system.coordinator, system.coordinator.get_model().state
     chunks = [*encode_holdout_chunks(features, LABELS), np.float32(baseline_scores).tobytes()]
     for chunk in chunks:
@@ -37,6 +41,7 @@ def start_job(system, baseline_scores=FEATURES[:, 0], features=FEATURES, optiona
         msgspec.structs.replace(FEATURE_SPEC, optional_columns=optional_columns),
         select_probe_rows(features.__getitem__, len(features)),
         digests,
+        table_findings=list(findings),
         baseline=Baseline(state.promoted_version, [score_digest])
         if state.promoted_version
         else None,
@@ -178,16 +183,23 @@ def keep_column_in_rows(row_count):
     return FEATURES * np.c_[np.ones(len(LABELS)), np.arange(len(LABELS))[::-1] < row_count]
 
 
-def test_column_of_the_newest_rows_must_not_change_their_alert_rate(system):
-    options = {"features": keep_column_in_rows(300), "optional_columns": ("b",)}
+@pytest.mark.parametrize(
+    "declaration",
+    [
+        {"optional_columns": ("b",)},
+        {"findings": [DataFinding(kind=RECENT_COLUMN, column="b", text="required")]},
+    ],
+)
+def test_column_of_the_newest_rows_must_not_change_their_alert_rate(system, declaration):
+    options = {"features": keep_column_in_rows(300)} | declaration
     options["features"][-300:, 1] = -5
     promotion = run_alert_job(system, **options)
-    assert "only some held-out rows have the optional 'b'" in promotion.reason
+    assert "only some held-out rows have the column 'b'" in promotion.reason
     assert not promotion.is_promoted and "at a bank without" not in promotion.reason
     promote_version(system, 16, "accept")
-    run_alert_job(system, features=FEATURES * np.float32([1, 0.05]), optional_columns=("b",))
+    run_alert_job(system, features=FEATURES * np.float32([1, 0.05]))
     promote_version(system, 24, "lower AUC")
-    assert "optional" not in run_alert_job(system, **options).reason
+    assert "'b'" not in run_alert_job(system, **options).reason
 
 
 def test_new_column_that_too_few_rows_have_is_refused_once(system):
@@ -195,7 +207,7 @@ def test_new_column_that_too_few_rows_have_is_refused_once(system):
     promotion = run_alert_job(system, **options)
     assert not promotion.is_promoted and "'b', so the alert rate of such" in promotion.reason
     promote_version(system, 16, "accept")
-    assert "optional" not in run_alert_job(system, **options).reason
+    assert "'b'" not in run_alert_job(system, **options).reason
     assert "without the optional 'b'" in run_alert_job(system, optional_columns=("b",)).reason
 
 

@@ -32,6 +32,7 @@ def run_chain(seed, compute_scores, is_warm=True):
             version, [b"old"], anchor=anchor_version and Anchor(anchor_version, [b"a"])
         )
         job = Mock(baseline=baseline, feature_spec=FEATURE_SPEC, chunk_digests=[b""])
+        job.table_findings = []
         job.spec.warm_start_version = version if is_warm else None
         classes = np.split(new, [FRAUD_COUNT])
         shard = msgspec.msgpack.encode([[0, *(item.tobytes() for item in classes)]])

@@ -22,6 +22,7 @@ AUC_TOLERANCE = 0.002
 MAX_AUC_LOSS = 0.01  # However wide the interval of a small table is.
 SCORE_TOLERANCE = 1e-4  # The rounding of the same weights under two feature specs.
 SAMPLED_CHUNK_COUNT = 24  # On which the effect of the optional columns is measured.
+RECENT_COLUMN = "recent_column"  # The kind of a table's finding: its newest rows have more values.
 # The kinds of `Promotion.column_faults`, for the three lists of `OptionalColumnEffects`.
 OPTIONAL_COLUMN = "optional_column"
 SHIFTING_COLUMN, UNMEASURED_COLUMN = "shifting_column", "unmeasured_column"
@@ -34,7 +35,12 @@ def list_promotion_chunks(job: JobStarted) -> list[bytes]:
 
 def _sample_chunks(job: JobStarted) -> list[bytes]:
     step = math.ceil(len(job.chunk_digests) / SAMPLED_CHUNK_COUNT)
-    return job.chunk_digests[::step] if job.feature_spec.optional_columns else []
+    has_columns = job.feature_spec.optional_columns or _list_recent_columns(job)
+    return job.chunk_digests[::step] if has_columns else []
+
+
+def _list_recent_columns(job: JobStarted) -> list[str]:
+    return [item.column for item in job.table_findings if item.kind == RECENT_COLUMN]
 
 
 def decide_promotion(
@@ -51,17 +57,23 @@ def decide_promotion(
     if not sample:
         return promotion
     effects = OptionalColumnEffects(
-        job.model_settings, spec, snapshot.weights, sample, snapshot.ensemble
+        job.model_settings,
+        spec,
+        snapshot.weights,
+        sample,
+        snapshot.ensemble,
+        _list_recent_columns(job),
     )
     faults = {
         OPTIONAL_COLUMN: effects.list_needed_columns(),
         SHIFTING_COLUMN: effects.list_shifting_columns(),
         UNMEASURED_COLUMN: effects.list_unmeasured_columns(),
     }
+    unneeded = [column for column in spec.optional_columns if column not in faults[OPTIONAL_COLUMN]]
     return msgspec.structs.replace(
         promotion,
         column_faults=[(kind, column, 0) for kind, columns in faults.items() for column in columns],
-        unneeded_columns=[c for c in spec.optional_columns if c not in faults[OPTIONAL_COLUMN]],
+        unneeded_columns=unneeded if spec.optional_columns else msgspec.UNSET,
     )
 
 

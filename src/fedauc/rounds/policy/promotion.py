@@ -26,7 +26,7 @@ from fedauc.rounds.policy.member_agreement import (
     find_differing_baseline,
 )
 from fedauc.rounds.policy.model_comparison import is_difference_acceptable
-from fedauc.rounds.policy.optional_columns import review_optional_columns
+from fedauc.rounds.policy.optional_columns import needs_promoted_spec, review_optional_columns
 from fedauc.rounds.policy.scored_version import SCORED_VERSION_COUNT
 from fedauc.rounds.state.member_evidence import (
     FindingKey,
@@ -58,11 +58,7 @@ def prepare_review(
     elif record.promotion and record.promotion.is_promoted and record.promotion.baseline_version:
         versions.add(record.promotion.baseline_version)
     indexes = [job.start_index, *state.job_state.report_indexes]
-    if (
-        state.promoted_version
-        and record.promotion
-        and record.promotion.unneeded_columns is not msgspec.UNSET
-    ):
+    if state.promoted_version and record.promotion and needs_promoted_spec(record.promotion):
         indexes.append(reader.find_job(state.promoted_version).start_index)
     copy = CopiedRecordReader(reader, indexes, versions)
     return lambda: review_promotion(record, copy.state, copy, proposals)

@@ -36,7 +36,9 @@ class OptionalColumnEffects:
         weights: bytes,
         chunks: Sequence[bytes],
         ensemble: bytes = b"",
+        recent_columns: Sequence[str] = (),
     ) -> None:
+        """`recent_columns` are measured like optional ones, except that no bank may lack them."""
         self._spec, self._model = spec, create_spec_model(settings, spec)
         self._weights = np.frombuffer(weights, np.float32)
         self._rules = decode_ensemble(ensemble) if ensemble else None
@@ -44,10 +46,12 @@ class OptionalColumnEffects:
         self._rows = np.concatenate(parts)
         self._scores = self._compute_scores(self._rows)
         used_columns = list_used_columns(settings, spec, weights, self._rules)
-        columns = (name for name in spec.column_names if name in spec.optional_columns)
+        measured_columns = {*spec.optional_columns, *recent_columns}
+        columns = tuple(name for name in spec.column_names if name in measured_columns)
+        column_inputs = list_optional_inputs(replace(spec, optional_columns=columns))
         self._presence_masks = {
             column: ~inputs.find_missing_rows(self._rows)
-            for column, inputs in zip(columns, list_optional_inputs(spec), strict=True)
+            for column, inputs in zip(columns, column_inputs, strict=True)
             if column in used_columns
         }
 
