@@ -19,13 +19,14 @@ def refuse_total_row(batches: Iterator[Batch], columns: Collection[str]) -> Iter
     for batch in batches:
         for index, column in enumerate(columns):
             numbers = batch.parse_numbers(column)[0]
-            numbers = np.where(np.isfinite(numbers), numbers, 0)
             with np.errstate(over="ignore", invalid="ignore"):
-                sums[index] += numbers.sum()
-            counts[index] += np.count_nonzero(numbers)
+                total = numbers.sum()
+                sums[index] += np.nansum(numbers) if np.isnan(total) else total
+            if counts[index] <= MIN_ADDEND_COUNT:
+                counts[index] += np.count_nonzero(np.nan_to_num(numbers))
             last_values[index] = numbers[-1]
         yield batch
-    is_filled = last_values != 0
+    is_filled = np.nan_to_num(last_values) != 0
     with np.errstate(over="ignore", invalid="ignore"):
         errors = np.abs(sums - 2 * last_values)
         is_sum = errors < RELATIVE_TOLERANCE * np.abs(last_values)
