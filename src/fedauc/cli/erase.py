@@ -33,6 +33,13 @@ def erase_tables(
             metavar="DAYS", help="From now on, erase each table at this age. `none` ends that."
         ),
     ] = None,
+    copies_deleted: Annotated[
+        bool,
+        typer.Option(
+            "--copies-deleted",
+            help="With --before: you have deleted the copies of an unfinished `reconfigure`.",
+        ),
+    ] = False,
     timeout: Annotated[
         float, typer.Option(min=0, help="Seconds to wait for a replica that makes no progress.")
     ] = 30.0,
@@ -41,10 +48,12 @@ def erase_tables(
 
     Without options, it shows the progress. Exits with 1 while an erasure is incomplete.
     """
+    if copies_deleted and not before:
+        raise FedaucError("--copies-deleted requires --before")
     with open_cluster(operator) as cluster:
         if retention_days is not None:
             cluster.set_retention(_parse_days(retention_days))
-        erasure = cluster.erase_tables(before) if before else cluster.get_erasure()
+        erasure = cluster.erase_tables(before, copies_deleted) if before else cluster.get_erasure()
         days = erasure.retention_days
         print(f"retention period: {f'{days:g} days' if days else 'none'}")
         if not erasure.before:
@@ -57,8 +66,8 @@ def erase_tables(
     subject = f"held-out tables from before {format_time(erasure.before)} UTC"
     if any(details.values()):
         raise FedaucError(
-            f"the {subject} are not erased everywhere yet. The erasure is committed, and continues "
-            "without a command; run `fedauc erase` to check it"
+            f"the {subject} are not erased everywhere yet. The erasure is committed, and each "
+            "replica continues it without a command; run `fedauc erase` to check it"
         )
     print(f"the {subject} are erased from every replica and any archive")
 

@@ -508,6 +508,7 @@ class EraseTables(ConditionalRequest, frozen=True):
 
     before: Annotated[float, msgspec.Meta(gt=0)]  # Unix time.
     sent_at: float | None = None  # By the sender's clock, which `before` refers to.
+    are_copies_deleted: bool = False  # Those that an unfinished change of generation has made.
 
 
 class SetRetention(ConditionalRequest, frozen=True):

@@ -72,11 +72,11 @@ class AsyncCluster:
             events += page
         return events
 
-    async def erase_tables(self, before: datetime) -> api.Erasure:
+    async def erase_tables(self, before: datetime, are_copies_deleted: bool = False) -> api.Erasure:
         if (timestamp := _get_timestamp(before)) <= 0:
             raise RequestError(f"before must be later than 1970-01-01, got {before.isoformat()}")
         return await self._connection.call_conditionally(
-            lambda: api.EraseTables(timestamp, time.time()), api.Erasure
+            lambda: api.EraseTables(timestamp, time.time(), bool(are_copies_deleted)), api.Erasure
         )
 
     async def set_retention(self, days: float | None) -> api.Erasure:

@@ -85,12 +85,13 @@ class Cluster:
         """Return who requested each change, oldest first. A `since` without a zone is UTC."""
         return self._run_coroutine(self._cluster.list_audit_events(since))
 
-    def erase_tables(self, before: datetime) -> api.Erasure:
+    def erase_tables(self, before: datetime, are_copies_deleted: bool = False) -> api.Erasure:
         """Commit the erasure of the held-out tables that were uploaded earlier than `before`.
 
         A time without a zone is UTC. `ReplicaStatus.erasure` shows each replica's progress.
+        `are_copies_deleted` declares that the copies which that progress names no longer exist.
         """
-        return self._run_coroutine(self._cluster.erase_tables(before))
+        return self._run_coroutine(self._cluster.erase_tables(before, are_copies_deleted))
 
     def set_retention(self, days: float | None) -> api.Erasure:
         """Let the cluster erase each held-out table `days` after its upload, or never."""

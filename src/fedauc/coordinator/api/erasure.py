@@ -7,6 +7,7 @@ import asyncio
 import logging
 import math
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -42,7 +43,8 @@ def create_requested_erasure(state: ClusterState, request: EraseTables, now: flo
     if now > sent_at + CLOCK_TOLERANCE_SECONDS:
         before += now - sent_at
     record, _ = create_erasure_record(state, before, now)
-    return replace(record, before=min(request.before, sent_at))
+    before = min(request.before, sent_at)
+    return replace(record, before=before, are_copies_deleted=request.are_copies_deleted)
 
 
 def create_erasure_record(
@@ -74,9 +76,11 @@ class Eraser:
         log: ReplicatedLog,
         leader_log: LeaderLog,
         has_archive: bool,
+        list_pending_copies: Callable[[], list[str]],
     ) -> None:
         self._coordinator, self._state, self._log = coordinator, coordinator.state, log
         self._config, self._leader_log, self._has_archive = config, leader_log, has_archive
+        self._list_pending_copies = list_pending_copies
         self._retired_log_error = ""
         self._retired_record_index = 0  # Of the erasure after which they were last checked.
 
@@ -93,6 +97,11 @@ class Eraser:
                 detail = status.erasure_error or "erasing the archive"
         if not detail and self._retired_record_index < erasure.record_index:
             detail = self._retired_log_error or "checking for retired logs"
+        if not detail and erasure.record_index and (names := self._list_pending_copies()):
+            detail = (
+                f"an unfinished `fedauc reconfigure` has copied the log to {' and '.join(names)}; "
+                "finish that change, or delete each copy and erase with --copies-deleted"
+            )
         return ErasureProgress(erasure.last_index, index, detail, erasure.record_index)
 
     async def run(self) -> None:

@@ -4,11 +4,13 @@ import asyncio
 import os
 import tempfile
 from collections.abc import Callable
+from contextlib import suppress
 
 import msgspec
 
 from fedauc.client.operator.generation_connection import GenerationConnection
 from fedauc.coordinator.api.leader_log import create_author
+from fedauc.coordinator.storage.pending_copies import PendingCopies
 from fedauc.coordinator.storage.required_revocations import save_required_revocations
 from fedauc.deployment.archive_store import ArchiveStore, ArchiveStoreError
 from fedauc.deployment.config import ReplicaConfig
@@ -16,7 +18,7 @@ from fedauc.errors import FedaucError
 from fedauc.pki.generation_pin import format_key_digest
 from fedauc.pki.identity import Identity
 from fedauc.protocol import generation_messages as api
-from fedauc.replication.contract.generation import GenerationError, Voter
+from fedauc.replication.contract.generation import Generation, GenerationError, Voter
 from fedauc.replication.service import LogService
 from fedauc.rounds.state.records import AllowlistRecord, CertificatesRevoked, KeyChanged
 from fedauc.transport.endpoints import Connection, RefusedError
@@ -27,13 +29,20 @@ _decode_request = msgspec.msgpack.Decoder(api.GenerationRequest).decode
 
 class GenerationApi:
     def __init__(
-        self, config: ReplicaConfig, log: LogService, is_serving: Callable[[], bool]
+        self,
+        config: ReplicaConfig,
+        log: LogService,
+        is_serving: Callable[[], bool],
+        pending_copies: PendingCopies,
     ) -> None:
         self._config, self._log, self._is_serving = config, log, is_serving
+        self._pending_copies = pending_copies
         self._learner_key_digests: list[str] = []
+        self._preparing_connection: Connection | None = None
         self._calls: dict[Connection, asyncio.Task[None]] = {}
 
     def close(self) -> None:
+        self._preparing_connection = None
         for task in self._calls.values():
             task.cancel()
 
@@ -47,7 +56,7 @@ class GenerationApi:
     async def _answer_request(self, connection: Connection, request: api.GenerationRequest) -> None:
         try:
             self._authorize_request(connection.identity, request)
-            result = await self._execute_request(request, connection.identity)
+            result = await self._execute_request(request, connection)
             response = api.GenerationResponse(msgspec.msgpack.encode(result))
         except (FedaucError, OSError) as error:
             response = api.GenerationResponse(error=str(error))
@@ -58,9 +67,8 @@ class GenerationApi:
     def _authorize_request(self, identity: Identity, request: api.GenerationRequest) -> None:
         credentials = self._config.credentials
         if isinstance(request, api.FetchEntries):
-            is_voter = credentials.pin.generation and not credentials.pin.describe_refusal(identity)
             is_learner = format_key_digest(identity) in self._learner_key_digests
-            if identity.role != "replica" or not (is_voter or is_learner):
+            if identity.role != "replica" or not (self._is_voter(identity) or is_learner):
                 raise GenerationError(
                     f"{identity.role} {identity.name} may copy the log only during "
                     "`fedauc reconfigure`"
@@ -70,9 +78,14 @@ class GenerationApi:
         elif isinstance(request, api.AuthorityRequest):
             credentials.verify_delegation(identity, request.delegation)
 
-    async def _execute_request(self, request: api.GenerationRequest, identity: Identity) -> object:
+    async def _execute_request(
+        self, request: api.GenerationRequest, connection: Connection
+    ) -> object:
+        identity = connection.identity
         match request:
             case api.FetchEntries():
+                if not self._is_voter(identity):
+                    self._add_copy(format_key_digest(identity), f"replica {identity.name}")
                 return self._log.answer_fetch(request.request)
             case api.GetReport(checks_disk=True):
                 await asyncio.to_thread(self._check_disk)
@@ -87,8 +100,7 @@ class GenerationApi:
                 await asyncio.to_thread(save_required_revocations, self._config.directory, records)
                 return None
             case api.PrepareGeneration():
-                self._log.prepare_generation(request.parent, request.archive_url)
-                self._learner_key_digests = request.learner_key_digests
+                self._prepare_generation(request, connection)
             case api.ProposeGeneration():
                 self._log.propose_generation(request.generation)
         conflicts = list(self._config.credentials.pin.conflicts.values())
@@ -98,6 +110,30 @@ class GenerationApi:
             conflicts,
             self._config.requires_archive_choice,
         )
+
+    def _prepare_generation(self, request: api.PrepareGeneration, connection: Connection) -> None:
+        parent, url = request.parent, request.archive_url
+        if parent and url != parent.archive_url:
+            self._add_copy(url, url)
+        self._log.prepare_generation(parent, url)
+        self._learner_key_digests = request.learner_key_digests
+        if parent and connection is not self._preparing_connection:
+            connection.closed.add_done_callback(lambda _: self._end_preparation(parent, connection))
+        self._preparing_connection = connection if parent else None
+
+    def _end_preparation(self, parent: Generation, connection: Connection) -> None:
+        """The command has ended, so no further entry goes to a copy that it has begun."""
+        if connection is self._preparing_connection:
+            self._preparing_connection, self._learner_key_digests = None, []
+            with suppress(FedaucError):  # A later generation has ended it.
+                self._log.prepare_generation(parent)
+
+    def _is_voter(self, identity: Identity) -> bool:
+        pin = self._config.credentials.pin
+        return pin.generation is not None and not pin.describe_refusal(identity)
+
+    def _add_copy(self, key: str, name: str) -> None:
+        self._pending_copies.add_copy(key, name, self._log.get_status().last_index)
 
     def _check_archive(self, request: api.CheckArchive) -> str:
         store, cluster_id = ArchiveStore(request.url), self._config.cluster_id

@@ -47,6 +47,7 @@ def create_audit_event(
         case TablesErased(before=before):
             date = datetime.fromtimestamp(before, UTC).isoformat(timespec="seconds")
             action, subjects = "erase", [f"tables before {date}"]
+            subjects += ["pending copies declared deleted"] * record.are_copies_deleted
         case RetentionSet(days):
             action, subjects = "set retention", [f"{days:g} days" if days else "none"]
         case _:

@@ -87,6 +87,7 @@ class TablesErased(BaseRecord, frozen=True):
     last_index: int
     before: float  # The Unix time from which the leader derived `last_index`.
     later_indexes: list[int] = []  # Further chunks of those tables, which are erased as well.
+    are_copies_deleted: bool = False  # As in `EraseTables`.
 
 
 class RetentionSet(BaseRecord, frozen=True):

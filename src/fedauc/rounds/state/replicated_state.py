@@ -95,6 +95,7 @@ class ClusterState(msgspec.Struct):
     job_model_names: SpilledList[str] = create_spilled_field(str)
     audit_events: SpilledList[AuditEvent] = create_spilled_field(AuditEvent)
     erasure: Erasure = Erasure()
+    copy_deletion_index: int = 0  # Of the newest `TablesErased` with `are_copies_deleted`.
     later_erased_indexes: frozenset[int] = frozenset()  # Of chunks after `erasure.last_index`.
     # Those that name a chunk which is not erased.
     table_events: SpilledList[TableEvent] = msgspec.field(default_factory=create_event_list)
@@ -232,6 +233,8 @@ class ClusterState(msgspec.Struct):
             before=max(self.erasure.before, record.before),
             record_index=self.applied_index,
         )
+        if record.are_copies_deleted:
+            self.copy_deletion_index = self.applied_index
         later_indexes = self.later_erased_indexes.union(record.later_indexes)
         self.later_erased_indexes = frozenset(item for item in later_indexes if item > last_index)
         self.table_events = create_event_list(

@@ -1,0 +1,56 @@
+"""A copy of the log that the generation does not name is on record before it gets an entry.
+
+`fedauc reconfigure` copies the log ahead to a new replica or archive. If it then fails, no erasure
+reaches that copy. So `fedauc erase` names it, until it is part of a generation or was deleted.
+"""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from fedauc.files import write_private_file
+from fedauc.replication.contract.generation import Generation
+
+PENDING_COPIES_FILE = "pending-copies-1.json"  # The name has the format version.
+
+
+class _Copy(msgspec.Struct, frozen=True):
+    name: str
+    log_index: int  # Of this replica's last entry when the copying began.
+
+
+class PendingCopies:
+    """Each is identified by an archive's URL, or by the digest of a replica's key."""
+
+    def __init__(
+        self, directory: Path, generation: Generation, get_deletion_index: Callable[[], int]
+    ) -> None:
+        """`get_deletion_index` returns where the log last declares the copies deleted."""
+        self._path, self._get_deletion_index = directory / PENDING_COPIES_FILE, get_deletion_index
+        self._named_keys = {generation.archive_url, *(v.key_digest for v in generation.voters)}
+        try:
+            copies = msgspec.json.decode(self._path.read_bytes(), type=dict[str, _Copy])
+        except FileNotFoundError:
+            copies = {}
+        except (OSError, ValueError):
+            copies = {str(self._path): _Copy(f"any copy that the damaged {self._path} named", 0)}
+        self._copies = copies
+        if copies.keys() & self._named_keys:
+            self._save_copies({key: copies[key] for key in copies.keys() - self._named_keys})
+
+    def add_copy(self, key: str, name: str, log_index: int) -> None:
+        """Raises `OSError`."""
+        if key and key not in self._named_keys and key not in (copies := self._list_copies()):
+            self._save_copies(copies | {key: _Copy(name, log_index)})
+
+    def list_names(self) -> list[str]:
+        return sorted(item.name for item in self._list_copies().values())
+
+    def _list_copies(self) -> dict[str, _Copy]:
+        index = self._get_deletion_index()
+        return {key: item for key, item in self._copies.items() if item.log_index >= index}
+
+    def _save_copies(self, copies: dict[str, _Copy]) -> None:
+        write_private_file(self._path, msgspec.json.encode(copies), is_durable=True)
+        self._copies = copies
