@@ -136,6 +136,30 @@ def test_leader_without_the_archive_resigns_while_a_third_replica_is_down():
     assert cluster.processes[successor_index].store.commit_index >= index
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_healthy_replica_leads_if_one_lacks_the_archive_and_another_is_impaired(seed):
+    cluster = ScriptedCluster(5, seed, URL)
+    leader_index = cluster.list_leader_first()[0]
+    impaired_index = (leader_index + 1) % 5
+    cluster.archives[URL].excluded_machines = {leader_index}
+    cluster.processes[impaired_index].log.set_impairment("members cannot reach it")
+    cluster.propose_entry(b"data")
+    term = get_term(cluster)
+    cluster.scheduler.run_for(9)
+    assert cluster.find_leader().machine_index not in (leader_index, impaired_index)
+    assert get_term(cluster) == term + 1
+
+
+def test_impaired_leader_does_not_resign_to_a_replica_without_the_archive():
+    cluster = ScriptedCluster(3, archive_url=URL)
+    leader_index, *follower_indexes = cluster.list_leader_first()
+    cluster.archives[URL].excluded_machines = {min(follower_indexes)}
+    cluster.scheduler.run_for(11)
+    cluster.processes[leader_index].log.set_impairment("members cannot reach it")
+    cluster.scheduler.run_for(3)
+    assert cluster.find_leader().machine_index == max(follower_indexes)
+
+
 def test_follower_reports_that_it_has_lost_the_archive():
     cluster = ScriptedCluster(3, archive_url=URL)
     follower_index = cluster.list_leader_first()[1]

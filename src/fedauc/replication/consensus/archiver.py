@@ -1,7 +1,7 @@
 """A leader's copying of its log: the archive holds this log's entries up to `archived_index`.
 
 It does no I/O. It finds the end of the archive, compares a few entries with its own, and then
-hands out one write at a time. Two histories can have equal entries at an index, but one of them
+hands out one batch at a time. Two histories can have equal entries at an index, but one of them
 begins with a generation's record. So it compares the last entry, the last one with data, and each
 side's newest record.
 """
@@ -9,12 +9,15 @@ side's newest record.
 from contextlib import suppress
 from functools import partial
 
-from fedauc.replication.consensus.archive_requests import ArchiveRequests
+from fedauc.replication.consensus.archive_requests import SLOW_REQUEST_SECONDS, ArchiveRequests
 from fedauc.replication.consensus.state import ReplicaState
 from fedauc.replication.contract import archive
 from fedauc.replication.contract.archive import ArchivedEntry, ArchiveTask
 from fedauc.replication.contract.interface import EntryUnavailableError
 from fedauc.replication.storage.store import LogStore
+
+_MAX_BATCH_BYTES = 1 << 20  # A batch ends with the entry that reaches this size.
+_MAX_BATCH_ENTRY_COUNT = 8  # Commits wait for the whole batch, so a slow archive gets one entry.
 
 
 def create_archived_entry(store: LogStore, index: int) -> ArchivedEntry:
@@ -66,11 +69,24 @@ class Archiver:
                 handle_result = partial(self._handle_comparison, entry.index)
                 return requests.create_task(execute, handle_result, len(entry.data))
             if self.archived_index < last_index:
-                entry = create_archived_entry(store, self.archived_index + 1)
-                write_entry = partial(archive.write_entries, entries=[entry])
-                handle_write = partial(self._handle_write, entry.index)
-                return requests.create_task(write_entry, handle_write, len(entry.data))
+                entries = self._read_entries(last_index)
+                return requests.create_task(
+                    partial(archive.write_entries, entries=entries),
+                    partial(self._handle_write, entries[-1].index),
+                    sum(len(entry.data) for entry in entries),
+                )
         return None
+
+    def _read_entries(self, last_index: int) -> list[ArchivedEntry]:
+        is_slow = self.requests.duration_seconds >= SLOW_REQUEST_SECONDS
+        indexes = range(self.archived_index + 1, last_index + 1)
+        entries = [create_archived_entry(self._store, indexes[0])]
+        with suppress(EntryUnavailableError):
+            for index in indexes[1 : 1 if is_slow else _MAX_BATCH_ENTRY_COUNT]:
+                if sum(len(entry.data) for entry in entries) >= _MAX_BATCH_BYTES:
+                    break
+                entries.append(create_archived_entry(self._store, index))
+        return entries
 
     def _handle_end(self, last_index: int) -> None:
         store = self._store

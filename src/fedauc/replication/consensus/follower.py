@@ -105,6 +105,7 @@ class Follower:
                 durable_index,
                 self._durable_round_number,
                 self._archive_probe.duration_seconds,
+                bool(self._archive_probe.requests.error),
             )
             state.send(self._leader_id, response)
             position = state.metadata.term, durable_index

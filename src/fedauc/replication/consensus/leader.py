@@ -79,6 +79,7 @@ class FollowerProgress:
     # The duration of its requests to the archive, and since when they succeed.
     archive_seconds: float = math.inf
     archive_time: float = math.inf
+    lacks_archive: bool = False
     is_disconnected: bool = True  # Until its first response in this term, or after a disconnection.
 
 
@@ -143,14 +144,17 @@ class Leader:
         last_index = max(skip_empty_entries(store, self.first_index), store.commit_index)
         factor = 2 ** min(max(self.first_index - last_index - 1, 0), _MAX_DOUBLING_COUNT)
         reachable = state.get_reachable_replicas(state.election_timeout_seconds)
-        # In a ring, so that each replica gets its turn.
-        for peer_id in sorted(self.progress, key=lambda key: (key < state.replica_id, key)):
+        # In a ring, so that each replica gets its turn. An impaired one would resign again.
+        ranks = {
+            key: (state.contacts[key].is_impaired, key < state.replica_id, key)
+            for key in self.progress.keys() & reachable.keys()
+        }
+        for peer_id in sorted(ranks, key=ranks.__getitem__):
             progress = self.progress[peer_id]
             seconds = max(TIMEOUTS.stall_seconds, _MIN_SUCCESSOR_SPEEDUP * progress.archive_seconds)
             if (
                 min(wait_seconds, state.now - progress.archive_time) >= factor * seconds
-                and peer_id in reachable
-                and self._is_up_to_date(progress)
+                and self._can_take_over(progress)
                 and self._connectivity.is_electable(peer_id)
             ):
                 return peer_id
@@ -170,7 +174,7 @@ class Leader:
             if peer_id not in reachable or (contact := state.contacts[peer_id]).is_impaired:
                 continue
             is_faster = contact.write_seconds * _MIN_SUCCESSOR_SPEEDUP < state.current_write_seconds
-            is_eligible = self._is_up_to_date(progress) and self._connectivity.is_electable(peer_id)
+            is_eligible = self._can_take_over(progress) and self._connectivity.is_electable(peer_id)
             if is_eligible and (is_faster or state.service_impairment):
                 ranks.append((contact.trust, contact.write_seconds, peer_id))
         return min(ranks)[-1] if ranks else None
@@ -178,11 +182,12 @@ class Leader:
     def find_indirect_successor(self) -> int | None:
         """Return a peer that can hand over to a replica to which this one is not linked."""
         peer_ids = self._connectivity.list_intermediate_successors()
-        return next((key for key in peer_ids if self._is_up_to_date(self.progress[key])), None)
+        return next((key for key in peer_ids if self._can_take_over(self.progress[key])), None)
 
-    def _is_up_to_date(self, progress: FollowerProgress) -> bool:
+    def _can_take_over(self, progress: FollowerProgress) -> bool:
         is_sent = not progress.is_probing and progress.next_index > self._store.last_index
-        return is_sent and progress.match_index >= self._store.commit_index
+        is_stored = progress.match_index >= self._store.commit_index
+        return is_sent and is_stored and not progress.lacks_archive
 
     def handle_tick(self) -> None:
         state = self._state
@@ -247,6 +252,7 @@ class Leader:
         progress.response_time = self._state.now
         progress.is_disconnected = False
         progress.trust = min(progress.trust, trust)
+        progress.lacks_archive = response.lacks_archive
         if response.archive_seconds is None:
             progress.archive_time = math.inf
         else:

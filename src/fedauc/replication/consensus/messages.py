@@ -66,6 +66,7 @@ class AppendResponse(_Body):
     durable_index: int  # Entries up to it match and are on disk.
     round_number: int
     archive_seconds: float | None = None  # See `ArchiveProbe.duration_seconds`.
+    lacks_archive: bool = False  # Its last request to the archive failed.
 
 
 class AppendRejection(_Body):
