@@ -1,22 +1,29 @@
-"""A replica's key and address after a key change, a cancelled removal or a forced generation."""
+"""Changes of the replicas while a replica or a member is offline."""
 
-from contextlib import suppress
+import shutil
 
 import pytest
 
-from fedauc.deployment.config import load_replica_config
-from fedauc.deployment.roster import load_roster
-from fedauc.errors import FedaucError
 from tests.coordinator.runbook import open_runbook
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a serial's role is not checked")
-def test_api_refuses_the_serial_of_a_replica(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first election needs 3 of 3")
+def test_archive_is_set_up_while_one_of_three_replicas_is_down(tmp_path):
     with open_runbook(tmp_path) as runbook:
-        runbook.wait_for_replicas([0, 1, 2])
-        replica_id = (runbook.cluster.get_leader().replica_id + 1) % 3
-        serial = load_replica_config(runbook.directories[replica_id]).credentials.identity.serial
-        with suppress(FedaucError):
-            runbook.client.revoke([serial])
-        roster = load_roster(runbook.cluster.directory / "operator")
-        assert serial not in roster.allowlist.revoked_serials
+        runbook.kill_replicas(runbook.directories[2])
+        arguments = "reconfigure", runbook.cluster.directory, "--timeout=3"
+        result = runbook.cluster.run_command(*arguments, "--archive", tmp_path / "archive")
+        assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it knows only the old addresses")
+def test_member_that_was_offline_finds_the_moved_replicas(tmp_path):
+    with open_runbook(tmp_path, replica_count=1) as runbook:
+        member = runbook.cluster.directory / "members/member_0000"
+        offline_member = shutil.copytree(member, tmp_path / "offline")
+        runbook.start_replicas(runbook.enroll_replica(0, "moved", runbook.reserve_address()))
+        runbook.reconfigure_cluster()
+        runbook.kill_replicas(runbook.directories[0])
+        options = "--check", "--data", tmp_path / "data/members/member_0000.parquet"
+        result = runbook.cluster.run_command("member", offline_member, *options)
+        assert "is unreachable" not in result.stdout + result.stderr

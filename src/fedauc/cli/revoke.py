@@ -25,6 +25,9 @@ def revoke_identity(
         record_removal(load_authority_config(directory / "operator"), name)
         try:
             reconfigure_replicas(directory)
+            # With an outdated pin, an earlier removal of this ID passes for the requested one.
+            if load_authority_config(directory / "operator").get_generation().get_voter(int(name)):
+                raise FedaucError("it was added again after this directory's backup; repeat this")
         except FedaucError as error:
             raise FedaucError(f"the removal of replica {name} is not confirmed: {error}") from error
     else:

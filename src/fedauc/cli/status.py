@@ -89,10 +89,19 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
 def _describe_generations(
     operator_directory: Path, generation: "Generation", replicas: "list[ReplicaStatus | str]"
 ) -> list[str]:
+    import asyncio
+
+    from fedauc.client.operator.event_loop import DaemonResolverLoop
+    from fedauc.client.reconfiguration.applied_changes import list_applied_ids
+    from fedauc.deployment.config import load_operator_config
     from fedauc.deployment.replica_changes import list_pending_changes
     from fedauc.deployment.roster import load_roster
 
     changes = list_pending_changes(load_roster(operator_directory), generation)
+    if changes:
+        with asyncio.Runner(loop_factory=DaemonResolverLoop) as runner:
+            applied_ids = runner.run(list_applied_ids(load_operator_config(operator_directory)))
+        changes = {key: voter for key, voter in changes.items() if key not in applied_ids}
     conflicts = {
         digest: number
         for status in replicas

@@ -5,6 +5,7 @@ A replica's key is valid exactly while the generation or a pending change names 
 and never stored, so no cancelled or interrupted command leaves a key in a wrong state.
 """
 
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -25,15 +26,16 @@ def list_next_voters(roster: Roster, generation: Generation) -> list[Voter]:
 
 def list_pending_changes(roster: Roster, generation: Generation) -> dict[int, Voter | None]:
     """Return the changes that `generation` lacks. None removes the replica."""
-
-    def omit_voter_id(voter: Voter | None) -> Voter | None:
-        return voter and msgspec.structs.replace(voter, voter_id="")
-
     return {
         replica_id: voter
         for replica_id, voter in roster.replica_changes.items()
-        if voter != omit_voter_id(generation.get_voter(replica_id))
+        if not is_change_applied(replica_id, voter, generation.voters)
     }
+
+
+def is_change_applied(replica_id: int, change: Voter | None, voters: Iterable[Voter]) -> bool:
+    voter = next((item for item in voters if item.replica_id == replica_id), None)
+    return change == (voter and msgspec.structs.replace(voter, voter_id=""))
 
 
 def list_revoked_tokens(roster: Roster, generation: Generation) -> set[int]:
@@ -50,6 +52,15 @@ def list_revoked_tokens(roster: Roster, generation: Generation) -> set[int]:
         if format_key_digest(item) in key_digests
         or (item.name in initial_names and not item.replaced_tokens)
     }
+
+
+def find_initial_key(roster: Roster, replica_id: int) -> str:
+    """Return the digest of the replica's key in generation 0, or "" if the roster lacks it."""
+    identities = [item.identity for item in roster.list_certificates("replica", str(replica_id))]
+    for identity in reversed(identities):
+        if not (identity.replaced_tokens or roster.allowlist.is_revoked(identity)):
+            return format_key_digest(identity)
+    return ""
 
 
 def list_next_addresses(roster: Roster, operator: OperatorConfig) -> dict[int, ReplicaAddress]:
@@ -93,6 +104,7 @@ def record_enrollment(
         fields = {} if is_initial else msgspec.to_builtins(address)
         voter = Voter(replica_id, "", format_key_digest(identity), fields)
         roster.replica_changes[replica_id] = voter
+        roster.change_generation_numbers[replica_id] = operator.get_generation().number
 
 
 def record_removal(operator: OperatorConfig, name: str) -> None:
@@ -109,13 +121,16 @@ def record_removal(operator: OperatorConfig, name: str) -> None:
                 "--output` and `fedauc reconfigure`"
             )
         roster.replica_changes[int(name)] = None
+        roster.change_generation_numbers[int(name)] = generation.number
         if name in voters:
             roster.removed_replicas[int(name)] = voters[name]
 
 
-def cancel_changes(operator_directory: Path) -> None:
+def cancel_changes(operator_directory: Path, replica_ids: Iterable[int] | None = None) -> None:
+    """Drop the changes of `replica_ids`, or all."""
     with edit_roster(operator_directory) as roster:
-        roster.replica_changes = {}
+        for replica_id in list(roster.replica_changes) if replica_ids is None else replica_ids:
+            roster.replica_changes.pop(replica_id, None)
 
 
 def complete_changes(operator_directory: Path, generation: Generation) -> None:

@@ -52,6 +52,7 @@ class Roster(msgspec.Struct, kw_only=True):
     allowlist: Allowlist = Allowlist()
     # By replica ID. See `fedauc.deployment.replica_changes`.
     replica_changes: dict[int, Voter | None] = {}
+    change_generation_numbers: dict[int, int] = {}  # Of the pin when each change was recorded.
     removed_replicas: dict[int, Voter] = {}  # The last voter of each ID, for its address.
     other_revoked_serials: list[int] | msgspec.UnsetType = msgspec.UNSET  # Only in format 2.
 

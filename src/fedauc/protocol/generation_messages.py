@@ -4,7 +4,7 @@ import msgspec
 
 from fedauc.protocol.message import Message
 from fedauc.protocol.operator_messages import Revoke
-from fedauc.replication.contract.generation import Generation
+from fedauc.replication.contract.generation import Generation, Voter
 from fedauc.replication.contract.interface import DirectoryReport
 
 ARCHIVE_CHOICE_MESSAGE = (
@@ -18,12 +18,14 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     is_serving: bool  # Whether it answers requests as the leader.
     conflicts: list[Generation]  # See `GenerationPin.conflicts`.
     requires_archive_choice: bool = False  # As in its `ReplicaConfig`.
+    voters_by_number: dict[int, tuple[Voter, ...]] = {}  # Of the generations in its log.
 
 
 class GetReport(Message, frozen=True):
     """Returns a `ReplicaReport`."""
 
     checks_disk: bool = False  # The replica first writes and syncs a file in its directory.
+    lists_voters: bool = False  # The report then has `voters_by_number`.
 
 
 class AuthorityRequest(Message, frozen=True):
@@ -44,6 +46,8 @@ class PrepareGeneration(AuthorityRequest, frozen=True):
     parent: Generation | None  # None for a forced generation.
     archive_url: str
     learner_key_digests: list[str]  # These keys may copy the log, until the next such request.
+    # Directories with these keys vote in generation 0 again, as replicas that have lost data.
+    rejoining_key_digests: tuple[str, ...] = ()
 
 
 class RequireRevocations(AuthorityRequest, frozen=True):

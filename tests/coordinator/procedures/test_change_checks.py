@@ -16,12 +16,14 @@ from fedauc.deployment.archive_store import ENTRY_DIRECTORY, ArchiveStore
 from fedauc.deployment.authority_directory import load_authority_config
 from fedauc.deployment.config import ReplicaAddress, load_member_config
 from fedauc.deployment.provisioning import create_deployment, enroll_applicants
+from fedauc.deployment.replica_changes import record_removal
 from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
 from fedauc.pki.certificates import CERTIFICATE_FILE, KEY_FILE
 from fedauc.protocol.generation_messages import CheckArchive, GetReport, ReplicaReport
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS
 from tests.coordinator.runbook import open_runbook
+from tests.support import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -141,3 +143,58 @@ def test_recovery_with_intact_logs_keeps_a_key_whose_successor_has_not_connected
         runbook.start_replicas(*runbook.directories)
         runbook.reconfigure_cluster("--force")
         assert load_roster(directory / "operator").allowlist.describe_refusal(identity) == ""
+
+
+def test_first_change_does_without_one_of_five_replicas(tmp_path):
+    with open_runbook(tmp_path, replica_count=5) as runbook:
+        runbook.wait_for_replicas(range(5))
+        runbook.kill_replicas(runbook.directories[2])
+        arguments = "reconfigure", runbook.cluster.directory, "--timeout=5"
+
+        def run_change():
+            result = runbook.cluster.run_command(*arguments, "--archive", tmp_path / "archive")
+            assert "needs 5 of its 5" not in result.stderr
+            return result.returncode == 0
+
+        wait_until(run_change)  # The timeout for the missing replica also limits the other waits.
+        runbook.start_replicas(runbook.directories[2])
+        runbook.wait_for_replicas(range(5))
+        assert runbook.client.get_generation().number == 1
+
+
+@pytest.mark.parametrize("is_log_lost", [False, True])
+def test_first_change_ends_an_outage_that_one_sealed_directory_causes(tmp_path, is_log_lost):
+    with open_runbook(tmp_path) as runbook:
+        digests, directory = runbook.run_job(), runbook.directories[1]
+        runbook.kill_replicas(*runbook.directories)
+        if is_log_lost:  # As in a directory of 0.4.0 without a log.
+            shutil.rmtree(directory / "log")
+            (directory / "voter.json").unlink()
+        else:
+            runbook.run_command("recover", directory, "--yes")
+        runbook.start_replicas(*runbook.directories)
+        runbook.reconfigure_cluster()
+        runbook.wait_for_replicas([0, 1, 2], version=3)
+        assert runbook.list_digests() == digests
+
+
+def test_restored_roster_does_not_apply_its_changes_again(tmp_path):
+    with open_runbook(tmp_path) as runbook:
+        operator, backup = runbook.cluster.directory / "operator", tmp_path / "roster.json"
+        runbook.reconfigure_cluster()
+        record_removal(load_authority_config(operator), "2")
+        for name in "first", "second":
+            runbook.start_replicas(runbook.enroll_replica(1, name, runbook.reserve_address()))
+            if name == "first":
+                shutil.copy(operator / "roster.json", backup)
+            else:
+                runbook.start_replicas(
+                    runbook.enroll_replica(2, "added", runbook.reserve_address())
+                )
+            runbook.reconfigure_cluster()
+        generation = load_authority_config(operator).get_generation()
+        shutil.copy(backup, operator)
+        assert "is pending" not in runbook.read_status()
+        runbook.reconfigure_cluster()
+        assert load_authority_config(operator).get_generation() == generation
+        assert load_roster(operator).replica_changes == {}

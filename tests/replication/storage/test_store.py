@@ -154,6 +154,21 @@ def test_misdirected_record_is_not_taken_for_the_original():
     assert store.read_part(6, "data") == entries[5]
 
 
+@pytest.mark.parametrize("is_reopened", [False, True])
+@pytest.mark.parametrize("first_index", [1, 4, 7])
+@pytest.mark.parametrize("kept_fraction", [0.0, 0.5, 0.999])
+def test_truncation_of_any_segment_is_noticed(is_reopened, first_index, kept_fraction):
+    disk, store = create_store()
+    append_entries(store, 1, 8)
+    flush_store(store)
+    store = open_store(disk) if is_reopened else store
+    store.check_files()
+    name = records.get_segment_name(first_index)
+    disk.damage_file(name, (int(kept_fraction * disk.get_size(name)), None))
+    with pytest.raises(MissingFileError, match="was truncated"):
+        store.check_files()
+
+
 @pytest.mark.parametrize("entry_count", [2, 3])
 @pytest.mark.parametrize("is_truncated", [False, True])
 def test_append_to_a_vanished_segment_never_becomes_durable(entry_count, is_truncated):

@@ -92,7 +92,12 @@ class AsyncCluster:
 
     async def publish_roster(self) -> None:
         directory = self._connection.config.directory
-        if (request := key_changes.create_roster_request(directory)) != api.Revoke():
+        request = key_changes.create_roster_request(directory)
+        # Every directory has a copy of `revocations.json`, but only an operator may revoke.
+        if (
+            request != api.Revoke()
+            and self._connection.config.credentials.identity.role == "operator"
+        ):
             await self._call_leader(request, Allowlist)
         # Another command may enroll and publish a newer roster while this one waits for a leader.
         result = await self._connection.call_conditionally(
@@ -110,6 +115,7 @@ class AsyncCluster:
     async def revoke(self, serials: list[int]) -> None:
         request = key_changes.create_revoke_request(list(serials))
         _validate_request(request)
+        await key_changes.refuse_replica_serials(self._connection, request.serials)
         await key_changes.send_revocations(self._connection, request)
 
     async def store_revocations(self) -> None:

@@ -17,6 +17,7 @@ import msgspec
 from fedauc.deployment.config import OperatorConfig
 from fedauc.deployment.control_limits import CONTROL_LIMITS
 from fedauc.errors import FedaucError
+from fedauc.pki.identity import Identity
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.operator_errors import (
     REVOKED_OPERATOR_MESSAGE,
@@ -219,6 +220,9 @@ class ClusterConnection:
         if isinstance(error, StaleRequestError):
             error.call_id = call_id
         raise error
+
+    async def fetch_identity(self, replica_id: int) -> Identity:
+        return (await self._get_connection(replica_id)).identity
 
     async def fetch_status(self, replica_id: int) -> api.ReplicaStatus:
         return await self.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)

@@ -65,6 +65,26 @@ def create_enroll_request(config: OperatorConfig) -> api.Enroll:
     )
 
 
+async def refuse_replica_serials(connection: ClusterConnection, serials: list[int]) -> None:
+    """A replica with a revoked certificate would stay a voter that cannot act.
+
+    The leader cannot check this, because a roster repeats earlier releases' replica serials.
+    """
+    if not serials:
+        return
+    identities = [
+        *(item.identity for item in load_roster(connection.config.directory).certificates),
+        *await connection.query_replicas(connection.fetch_identity, TIMEOUTS.status_seconds),
+    ]
+    for item in identities:
+        if isinstance(item, str) or item.role != "replica":
+            continue
+        if not {item.serial, item.first_serial}.isdisjoint(serials):
+            raise RequestError(
+                f"a serial is that of replica {item.name}; use `fedauc revoke --role replica`"
+            )
+
+
 async def send_revocations(connection: ClusterConnection, request: api.Revoke) -> None:
     try:
         allowlist = await connection.call_leader(request, Allowlist)

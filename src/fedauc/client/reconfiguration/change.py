@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from fedauc.client.operator.event_loop import DaemonResolverLoop
+from fedauc.client.reconfiguration.applied_changes import list_applied_ids
 from fedauc.client.reconfiguration.survey import Survey
 from fedauc.deployment import replica_changes
 from fedauc.deployment.authority_directory import load_authority, load_authority_config
@@ -150,10 +151,15 @@ def apply_change(
 ) -> Generation:
     """Return the requested generation, once it has a leader."""
     config = load_authority_config(operator_directory)
+
+    async def run_change() -> Generation:
+        for replica_id in await list_applied_ids(config):
+            replica_changes.cancel_changes(operator_directory, [replica_id])
+            request.report_step(f"an earlier generation applied the change of replica {replica_id}")
+        return await change_type(config, request).run()
+
     with asyncio.Runner(loop_factory=DaemonResolverLoop) as runner:
-        generation = runner.run(
-            config.credentials.pin.run_per_generation(lambda: change_type(config, request).run())
-        )
+        generation = runner.run(config.credentials.pin.run_per_generation(run_change))
     replica_changes.complete_changes(operator_directory, generation)
     return generation
 

@@ -6,14 +6,20 @@ A voter counts if it can sync a file, reaches the leader, and has synced the com
 import asyncio
 import time
 
+from msgspec.structs import replace
+
 from fedauc.client.reconfiguration.change import Change, ChangeRequest, format_ids
 from fedauc.client.reconfiguration.survey import POLL_SECONDS
 from fedauc.deployment.config import OperatorConfig
+from fedauc.deployment.replica_changes import find_initial_key
+from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
 from fedauc.pki.authority_signatures import sign_generation
 from fedauc.protocol.generation_messages import PrepareGeneration, ProposeGeneration, ReplicaReport
+from fedauc.replication.consensus.quorum import count_majority
 from fedauc.replication.contract.generation import Generation, GenerationError, Voter
 from fedauc.replication.generations.planning import plan_generation
+from fedauc.replication.storage.voter_file import format_initial_voter_id
 
 CATCH_UP_PASS_COUNT = 3  # Each pass copies what was committed during the previous one.
 FIRST_QUORUM_SIZES = {1: 1, 2: 2, 3: 3, 4: 3, 5: 4}  # By voter count. All start as `recovering`.
@@ -35,7 +41,9 @@ class PlannedChange(Change):
             await self.check_archive(may_create=self.archive_url != parent.archive_url)
         await self._omit_voters_without_disk()
         survey.set_request(
-            PrepareGeneration(self.delegation, parent, self.archive_url, key_digests)
+            PrepareGeneration(
+                self.delegation, parent, self.archive_url, key_digests, self._list_rejoining_keys()
+            )
         )
         voters = await self._identify_voters()
         if (voters, self.archive_url, discarded) == (parent.voters, parent.archive_url, []):
@@ -60,13 +68,39 @@ class PlannedChange(Change):
             )
         return [conflicts[digest] for digest in sorted(digests)]
 
+    def _list_rejoining_keys(self) -> tuple[str, ...]:
+        """Return the keys of the sealed directories that a majority of generation 0 waits for.
+
+        After an upgrade, all voters have restarted, so their election needs one more replica.
+        """
+        parent, survey = self.parent, self.survey
+        roles = {v.replica_id: item.role for v in parent.voters if (item := survey.get_report(v))}
+        has_majority = list(roles.values()).count("voter") >= count_majority(len(parent.voters))
+        if parent.number or self.find_leader() or not has_majority:
+            return ()
+        roster = load_roster(self.config.directory)
+        return tuple(find_initial_key(roster, key) for key in roles if roles[key] != "voter")
+
     async def _identify_voters(self) -> tuple[Voter, ...]:
         survey = self.survey
         if reason := await survey.wait_for_condition(
             lambda: survey.describe_absence(self.present_voters)
         ):
             raise GenerationError(reason)
-        return tuple(map(survey.identify_voter, self.voters))
+        return tuple(
+            voter if voter.voter_id else self._identify_initial_voter(voter)
+            for voter in map(survey.identify_voter, self.voters)
+        )
+
+    def _identify_initial_voter(self, voter: Voter) -> Voter:
+        """A replica of generation 0 has no voter ID and no pinned key until it answers."""
+        replica_id = voter.replica_id
+        if not (key_digest := find_initial_key(load_roster(self.config.directory), replica_id)):
+            raise GenerationError(
+                f"roster.json lacks the key of replica {replica_id}, and "
+                f"{self.survey.describe_absence([voter])}"
+            )
+        return replace(voter, voter_id=format_initial_voter_id(replica_id), key_digest=key_digest)
 
     async def _omit_voters_without_disk(self) -> None:
         """Entering a generation writes to the disk, even if the replica has nothing to copy."""
@@ -83,8 +117,7 @@ class PlannedChange(Change):
 
     def _require_first_quorum(self) -> None:
         voters = self.voters
-        # A replica of generation 0 has no voter ID until it answers.
-        required_count = FIRST_QUORUM_SIZES[len(voters)] if self.parent.number else len(voters)
+        required_count = FIRST_QUORUM_SIZES[len(voters)]
         if len(self.present_voters) < required_count:
             reasons = [
                 self._disk_errors.get(voter.replica_id) or self.survey.describe_absence([voter])

@@ -103,12 +103,15 @@ class GenerationApi:
                 self._prepare_generation(request, connection)
             case api.ProposeGeneration():
                 self._log.propose_generation(request.generation)
+        lists_voters = isinstance(request, api.GetReport) and request.lists_voters
+        generations = self._log.list_generations() if lists_voters else []
         conflicts = list(self._config.credentials.pin.conflicts.values())
         return api.ReplicaReport(
             self._log.get_report(),
             self._is_serving(),
             conflicts,
             self._config.requires_archive_choice,
+            {item.number: item.voters for item in generations},
         )
 
     def _prepare_generation(self, request: api.PrepareGeneration, connection: Connection) -> None:
@@ -116,6 +119,8 @@ class GenerationApi:
         if parent and url != parent.archive_url:
             self._add_copy(url, url)
         self._log.prepare_generation(parent, url)
+        if format_key_digest(self._config.credentials.identity) in request.rejoining_key_digests:
+            self._log.rejoin_initial_generation()
         self._learner_key_digests = request.learner_key_digests
         if parent and connection is not self._preparing_connection:
             connection.closed.add_done_callback(lambda _: self._end_preparation(parent, connection))

@@ -29,6 +29,7 @@ from fedauc.protocol.operator_errors import (
 from fedauc.protocol.pages import take_page
 from fedauc.replication.contract.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.leader.submission import find_request_owner
+from fedauc.rounds.policy.admission import group_key_changes
 from fedauc.rounds.replica.coordinator import Coordinator
 from fedauc.rounds.state.records import (
     CertificatesRevoked,
@@ -253,7 +254,9 @@ class OperatorApi:
         allowlist, index = self._state.allowlist, 0
         if serials := set(request.serials) - allowlist.revoked_serials:
             index = self.leader_log.propose_record(CertificatesRevoked(sorted(serials)), operator)
-        if changes := list(filter(allowlist.is_changed_by, request.revocations)):
+        for changes in group_key_changes(
+            list(filter(allowlist.is_changed_by, request.revocations))
+        ):
             index = self.leader_log.propose_record(KeyChanged(changes), operator)
         await self.leader_log.wait_until(lambda: self._state.applied_index >= index)
 

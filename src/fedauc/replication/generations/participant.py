@@ -191,6 +191,26 @@ class Participant:
         if self.node and self.node.leader:
             self.node.leader.prepare_archive(archive_url)
 
+    def rejoin_initial_generation(self) -> None:
+        """Make a learner of generation 0 a voter that has lost data. Repeat until it is one.
+
+        That generation names no directory, so this equals the start of a voter with a wiped log.
+        """
+        store, state = self.store, self.voter_state
+        if state.role != "learner" or state.generation.number or store.metadata.generation_starts:
+            return
+        if not store.metadata.has_lost_data:
+            store.metadata.has_lost_data = True
+            store.save_metadata()
+        if store.is_metadata_durable and not store.has_pending_writes:
+            self._set_voter_state(VoterState("voter", state.generation, state.voter_id))
+
+    def list_generations(self) -> list[Generation]:
+        """Return the readable records that this log has begun."""
+        indexes = (start.record_index for start in self.store.metadata.generation_starts)
+        stored_indexes = [index for index in indexes if index <= self.store.last_index]
+        return list(list_generations(self.store, stored_indexes).values())
+
     def propose_generation(self, generation: Generation) -> None:
         if generation.digest == self.generation.digest:
             return

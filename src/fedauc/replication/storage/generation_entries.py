@@ -5,6 +5,7 @@ and is that term's last entry in the parent generation. So a log that holds a re
 holds the entries that its generation starts from.
 """
 
+from collections.abc import Iterable
 from contextlib import suppress
 
 from fedauc.replication.contract import records
@@ -64,7 +65,7 @@ def read_generation(store: LogStore, index: int) -> Generation | None:
     return None
 
 
-def list_generations(store: LogStore, indexes: range) -> dict[int, Generation]:
+def list_generations(store: LogStore, indexes: Iterable[int]) -> dict[int, Generation]:
     """Return the readable records, by index. Of other entries, only the first bytes are read."""
     generations = {}
     for index in indexes:

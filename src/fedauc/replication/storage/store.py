@@ -64,6 +64,10 @@ class LogStore:
         extent, damaged_indexes = restore_log(filesystem, self.metadata, durable_position)
         self._first_indexes = extent.first_indexes
         self._active_records = extent.tail[extent.first_indexes[-1]]
+        self._sealed_sizes = {  # By first index. `restore_log` has padded any short segment.
+            first_index: filesystem.get_size(records.get_segment_name(first_index)) or 0
+            for first_index in extent.first_indexes[:-1]
+        }
         self.last_index = extent.last_index
         self.commit_index = extent.commit_index
         # An entry that may be torn counts in elections, but is acknowledged only once repaired.
@@ -305,12 +309,15 @@ class LogStore:
         return False
 
     def check_files(self) -> None:
-        """Raise `MissingFileError` if a file has vanished. No write may be pending."""
+        """Raise `MissingFileError` if a file has vanished or shrunk. No write may be pending."""
         expected_names = set(records.METADATA_NAMES)
         for get_name in (records.get_segment_name, records.get_index_name):
             expected_names.update(map(get_name, self._first_indexes))
         if missing_names := expected_names.difference(self.filesystem.list_files()):
             raise MissingFileError(f"{min(missing_names)} was deleted")
+        for first_index in self._first_indexes[:-1]:
+            name = records.get_segment_name(first_index)
+            require_file(self.filesystem, name, self._sealed_sizes[first_index])
         if not self.is_gap(self.last_index):
             name = records.get_segment_name(self._first_indexes[-1])
             require_file(self.filesystem, name, records.get_end_offset(self._active_records))
@@ -614,6 +621,7 @@ class LogStore:
         first_index = self._first_indexes[-1]
         size = 0 if self.is_gap(self.last_index) else records.get_end_offset(self._active_records)
         self._queue_operation(require_file, records.get_segment_name(first_index), size)
+        self._sealed_sizes[first_index] = size
         self._cache_sealed_records(first_index, self._active_records, self._next_batch_number)
         self._first_indexes.append(self.last_index + 1)
         self._active_records = []

@@ -28,6 +28,11 @@ _RECORD_SUFFIX = ".generation"
 _TEMPORARY_NAME = "voter.json.new"
 
 
+def format_initial_voter_id(replica_id: int) -> str:
+    """Return the ID by which a record names a voter of generation 0 that was not reachable."""
+    return f"initial-{replica_id}"
+
+
 class VoterState(msgspec.Struct, frozen=True):
     role: DirectoryRole
     generation: Generation  # The newest one that this directory knows.
@@ -44,8 +49,11 @@ class VoterState(msgspec.Struct, frozen=True):
         # A forced record names sealed directories. Another one has used this ID since.
         is_id_used = self.role == "voter" and generation.history_id != self.generation.history_id
         voter = generation.get_voter(replica_id)
-        if voter and voter.voter_id == self.voter_id and not is_id_used:
-            return type(self)("voter", generation, self.voter_id)
+        voter_ids = [self.voter_id]
+        if self.role == "voter" and not self.generation.number:
+            voter_ids.append(format_initial_voter_id(replica_id))
+        if voter and voter.voter_id in voter_ids and not is_id_used:
+            return type(self)("voter", generation, voter.voter_id)
         state = self.seal_directory() if self.role == "voter" else self
         return msgspec.structs.replace(state, generation=generation)
 

@@ -12,10 +12,21 @@ from functools import reduce
 
 from msgspec.structs import replace
 
-from fedauc.pki.allowlist import Allowlist, create_key_change
+from fedauc.pki.allowlist import NO_KEY, Allowlist, KeyChange, create_key_change
 from fedauc.pki.identity import Identity
 from fedauc.rounds.state.records import AllowlistRecord, KeyChanged
 from fedauc.rounds.state.replicated_state import ClusterState, apply_allowlist_record
+
+
+def group_key_changes(changes: list[KeyChange]) -> list[list[KeyChange]]:
+    """Return the revocations and the key restores apart, because a record is one audit event."""
+    revoked_names = {(item.role, item.name) for item in changes if item.is_revocation}
+    revocations: list[KeyChange] = []
+    restores: list[KeyChange] = []
+    for item in changes:
+        retires_revoked_key = item.token == NO_KEY and (item.role, item.name) in revoked_names
+        (revocations if item.is_revocation or retires_revoked_key else restores).append(item)
+    return list(filter(None, [revocations, restores]))
 
 
 class Admission:
@@ -76,8 +87,8 @@ class Admission:
         records: list[AllowlistRecord] = []
         for record in self._required_records:
             if isinstance(record, KeyChanged):
-                if changes := list(filter(allowlist.is_changed_by, record.changes)):
-                    records.append(replace(record, changes=changes))
+                changes = list(filter(allowlist.is_changed_by, record.changes))
+                records += [replace(record, changes=item) for item in group_key_changes(changes)]
             elif serials := set(record.serials) - allowlist.revoked_serials:
                 records.append(replace(record, serials=sorted(serials)))
         self._required_records = records

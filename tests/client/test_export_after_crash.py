@@ -2,8 +2,6 @@
 
 from contextlib import suppress
 
-import pytest
-
 from fedauc.client.offline_export import read_replica_model
 from fedauc.errors import FedaucError
 from fedauc.replication.contract import records
@@ -25,8 +23,7 @@ def write_crashed_log(log_directory, entries):
             operation()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only known commits are read")
-def test_replica_exports_the_version_of_its_last_entry(tmp_path):
+def test_replica_exports_the_version_of_its_last_entry(tmp_path, caplog):
     with open_runbook(tmp_path) as runbook:
         runbook.run_job(round_count=3)
         runbook.kill_replicas(*runbook.directories)
@@ -40,3 +37,4 @@ def test_replica_exports_the_version_of_its_last_entry(tmp_path):
         with suppress(FedaucError):
             versions.append(read_replica_model(tmp_path / "crashed", version, "default").version)
     assert versions == [2, 3]
+    assert [record.args[1] for record in caplog.records if "committed" in record.msg] == [3]
