@@ -7,10 +7,12 @@ from typing import get_args
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from fedauc.coordinator.api.job_reports import JobReports
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
+from fedauc.protocol.job import JobSpec
 from fedauc.rounds.state.replicated_state import decode_state, encode_state
 from testing.arbitrary_values import draw_value, mutate_struct
 from tests.coordinator.support import RecordingClient
@@ -18,10 +20,16 @@ from tests.coordinator.support import RecordingClient
 REQUEST_TYPES = [msgspec.inspect.type_info(item) for item in get_args(api.OperatorRequest)]
 
 
-def draw_request(client, random):
+SPEC_FIELD_TYPES = [
+    (field.name, item)
+    for field in msgspec.inspect.type_info(JobSpec).fields
+    for item in getattr(field.type, "types", [field.type])
+]
+
+
+def draw_request(client, random, step):
+    """The first steps queue a job with each type that each key of the job file allows."""
     job, state = client.first_job, client.state
-    if random.random() < 0.3:
-        return draw_value(random.choice(REQUEST_TYPES), random)
     request = api.SubmitJob(
         str(random.random()),
         job.spec,
@@ -31,6 +39,11 @@ def draw_request(client, random):
         attempt_id=str(random.random()),
         baseline=api.Baseline(state.promoted_version, error="none"),
     )
+    if step < len(SPEC_FIELD_TYPES):
+        name, info = SPEC_FIELD_TYPES[step]
+        return replace(request, spec=replace(job.spec, **{name: draw_value(info, random)}))
+    if random.random() < 0.3:
+        return draw_value(random.choice(REQUEST_TYPES), random)
     request = random.choice(
         [request] * 8
         + [api.AnnounceJob("attempt", job.spec, job.feature_spec), api.StageJob(request, "digest")]
@@ -67,11 +80,13 @@ def test_replica_serves_and_restarts_after_any_request(seed, monkeypatch):
         system = client.system
         system.log.erase_entries = lambda *arguments: None
         client.api._reports = JobReports(system.coordinator)
-        for _ in range(100):
+        for step in range(len(SPEC_FIELD_TYPES) + 70):
+            if step < len(SPEC_FIELD_TYPES) and not client.state.is_busy():
+                system.start_job(rounds=3)
             if not client.state.chunk_indexes.keys() >= set(client.first_job.chunk_digests):
                 system.create_request()  # Stores the erased table again.
             try:
-                request = draw_request(client, random)
+                request = draw_request(client, random, step)
             except (FedaucError, TypeError, ValueError):  # It would not decode either.
                 continue
             await send_request(client, request)
