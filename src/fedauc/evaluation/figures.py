@@ -21,6 +21,7 @@ from fedauc.evaluation.result import (
 
 HOSTILE_SHARE = 0.05  # Of the members.
 MAX_USAGE_RATIO, MIN_EXCESS_ROWS, MIN_EXCESS_SHARE = 5, 10, 0.01
+_WARNING_PREFIX = " Warning: "  # Stored results have it in `margin`.
 
 Counts = NDArray[np.int64]
 
@@ -118,9 +119,9 @@ def describe_excess(members: list[MemberCounts], ceilings: Counts) -> str:
     shares = counts[is_excess := excess.any(axis=1)].sum(axis=0) / counts.sum(axis=0)
     largest = members[(excess / counts.sum(axis=0)).max(axis=1).argmax()]
     return (
-        f" Warning: {is_excess.sum()} of them, such as {largest.name}, used over {MAX_USAGE_RATIO} "
-        f"times the median share of their ceilings. They have {shares[0]:.1%} of the fraud rows "
-        f"and {shares[1]:.1%} of the legitimate rows."
+        f"{_WARNING_PREFIX}{is_excess.sum()} of them, such as {largest.name}, used over "
+        f"{MAX_USAGE_RATIO} times the median share of their ceilings. They have {shares[0]:.1%} "
+        f"of the fraud rows and {shares[1]:.1%} of the legitimate rows."
     )
 
 
@@ -139,4 +140,6 @@ def summarize_result(result: EvaluationResult) -> EvaluationSummary:
         if result.drift
         else None,
         weights_digest=result.weights_digest,
+        member_count=result.member_count,
+        warning=result.margin.partition(_WARNING_PREFIX)[2],
     )

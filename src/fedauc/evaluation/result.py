@@ -57,6 +57,8 @@ class EvaluationSummary(msgspec.Struct, frozen=True, kw_only=True):
     threshold_alert_rate: float | None
     population_stability_index: float | None
     weights_digest: str = ""
+    member_count: int = 0
+    warning: str = ""  # That of the result's `margin`. The figures must then not be trusted.
 
 
 class EvaluationResult(Figures, frozen=True, kw_only=True):

@@ -234,6 +234,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     certificate_expiries: list[CertificateExpiry] = []
     erasure: ErasureProgress = ErasureProgress()
     disk_warning: str = ""  # If its disk is nearly full, or as the leader it refuses jobs.
+    model_versions: dict[str, int] = {}  # As `version`, for each model that has a version.
 
 
 class Progress(msgspec.Struct, frozen=True):
