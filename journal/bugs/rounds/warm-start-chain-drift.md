@@ -4,13 +4,13 @@
 - **Symptom:** each daily job could lose 0.002 AUC, or a loss within sampling error, and be promoted. In a simulated
   chain that loses 0.001 per job, all 30 jobs were.
 - **Cause:** rule 2 added up losses only while the table stayed the same.
-- **Fix:** the client also scores an *anchor* on the job's report rows: the last cold start or manual promotion, or a
+- **Fix:** the client also scores a *chain baseline* on the job's report rows: the last cold start or manual promotion, or a
   later version with a significantly higher AUC. A significant loss of 0.01 AUC against it, or of a third of its recall,
   refuses the job and advises a cold start.
 - **Rejected:** adding up the differences across tables. That sum is a random walk, which reaches any limit on clean
   days, while a real decline continues through the jobs that measure a gain by chance. For the same reason, only a
-  significant gain moves the anchor. A limit of 0.002 would refuse chains that learn a pattern which the table lacks:
+  significant gain moves the chain baseline. A limit of 0.002 would refuse chains that learn a pattern which the table lacks:
   one lost 0.0036 on the report rows while it gained 0.005 on the next day. None of these was run.
 - **Cost:** the client fetches and scores a second model, in parallel with the first, and uploads 4 bytes per report
   row. One job's selection keeps its tolerance, so `tests/known_issues/test_warm_starts.py` still fails.
-- **Tests:** `tests/rounds/policy/test_warm_start_chains.py`, `test_warm_start_submits_the_scores_of_its_anchor`.
+- **Tests:** `tests/rounds/policy/test_warm_start_chains.py`, `test_warm_start_submits_the_scores_of_its_chain_baseline`.

@@ -46,7 +46,7 @@ class Promotion(msgspec.Struct, frozen=True):
     absent_members: list[str] = []  # The promoted job's `large_holders` that this job lacked.
     # Optional columns on which the alerts have never depended. 0.3.0 did not measure that.
     unneeded_columns: list[str] | msgspec.UnsetType = msgspec.UNSET
-    anchor_version: int | None = None  # Of its warm starts, if that is not the last version.
+    chain_baseline_version: int | None = None  # For its warm starts. None selects its last version.
     # A copy of `outcome` for the JSON output, which has no properties.
     encoded_outcome: str = msgspec.field(default="", name="outcome")
 
@@ -135,7 +135,7 @@ class ModelSummary(msgspec.Struct, frozen=True):
     # Whether the newest result of a job that may promote is a failure or a refused promotion.
     has_retrain_failed: bool = False
     fraud_ceiling: int = 0  # The total of the members that `member_count` counts.
-    anchor_version: int | None = None  # That of the promoted version: see `Anchor`.
+    chain_baseline_version: int | None = None  # That of the promoted version: see `ChainBaseline`.
 
 
 class MemberFinding(msgspec.Struct, frozen=True):
@@ -345,11 +345,11 @@ class PutChunk(Request, frozen=True):
     model_name: str = DEFAULT_MODEL
 
 
-class Anchor(msgspec.Struct, frozen=True):
+class ChainBaseline(msgspec.Struct, frozen=True):
     """An ancestor of the promoted version, which bounds the total loss of a chain of warm starts.
 
     It is the chain's cold start, an operator's promotion, or a version that was clearly better than
-    the previous anchor. The chunks have its scores of all report rows, as those of `Baseline` do.
+    the previous one. The chunks have its scores of all report rows, as those of `Baseline` do.
     """
 
     version: int
@@ -365,10 +365,12 @@ class Baseline(msgspec.Struct, frozen=True):
     has_alert_threshold: bool = False
     caveat: str = ""  # Why its AUC on these rows is only an upper bound, after "version N".
     has_groups: bool = False  # The chunks continue with a uint32 per row: its day or card.
-    anchor: Anchor | None = None  # Only if the job starts warm from `version`.
+    chain_baseline: ChainBaseline | None = None  # Only if the job starts warm from `version`.
 
     def list_chunk_digests(self) -> list[bytes]:
-        return self.chunk_digests + (self.anchor.chunk_digests if self.anchor else [])
+        return self.chunk_digests + (
+            self.chain_baseline.chunk_digests if self.chain_baseline else []
+        )
 
 
 class AnnounceJob(Request, frozen=True):

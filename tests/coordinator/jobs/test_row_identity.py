@@ -13,7 +13,7 @@ from msgspec.structs import astuple
 from fedauc.api import FedaucError, JobSpec, compare_models, evaluate_model
 from fedauc.client.operator.async_cluster import AsyncCluster
 from fedauc.member.consent import CONSENT_FILE, extend_consent
-from fedauc.protocol.operator_messages import Anchor
+from fedauc.protocol.operator_messages import ChainBaseline
 from fedauc.rounds.state.records import JobStarted, VersionCommitted, decode_record
 from testing.card_tables import ID_COLUMN
 from testing.split_tables import FIRST_DAY, renumber_rows, scale_columns, set_column, write_table
@@ -123,7 +123,7 @@ def test_table_that_is_sampled_anew_from_the_members_starts_warm_only_with_reser
     assert astuple(difference) == pytest.approx(astuple(expected.auc_difference), abs=1e-5)
 
 
-def test_warm_start_submits_the_scores_of_its_anchor(tmp_path):
+def test_warm_start_submits_the_scores_of_its_chain_baseline(tmp_path):
     with run_cluster(tmp_path, replica_count=1) as cluster:
         client, settings = cluster.client, {"holdout": cluster.holdout, "quorum_fraction": 1}
         first = client.wait_for_job(client.submit_job(JobSpec(rounds=6, **settings)).job_id)
@@ -131,7 +131,7 @@ def test_warm_start_submits_the_scores_of_its_anchor(tmp_path):
         spec = JobSpec(rounds=1, learning_rate=0.001, warm_start_version="latest", **settings)
         jobs = [client.wait_for_job(client.submit_job(spec).job_id) for _ in range(2)]
         records = asyncio.run(list_records(cluster.directory / "operator"))
-    assert [job.promotion.anchor_version for job in jobs] == [first.last_version] * 2
+    assert [job.promotion.chain_baseline_version for job in jobs] == [first.last_version] * 2
     _, second, third = (item.baseline for item in records if isinstance(item, JobStarted))
-    assert third.version == jobs[0].last_version and second.anchor is None
-    assert third.anchor == Anchor(first.last_version, second.chunk_digests)
+    assert third.version == jobs[0].last_version and second.chain_baseline is None
+    assert third.chain_baseline == ChainBaseline(first.last_version, second.chunk_digests)

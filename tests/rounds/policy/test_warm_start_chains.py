@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.comparison import estimate_auc
-from fedauc.protocol.operator_messages import Anchor, Baseline
+from fedauc.protocol.operator_messages import Baseline, ChainBaseline
 from fedauc.rounds.policy.model_comparison import MAX_AUC_LOSS, decide_promotion
 from tests.rounds.harness import FEATURE_SPEC, System
 from tests.rounds.promotions import ROW_COUNTS, promote_version, run_job
@@ -20,25 +20,30 @@ def run_chain(seed, compute_scores, is_warm=True):
 
     `compute_scores(values, version)` gets the independent normal values of a new table each day.
     """
-    generator, version, anchor_version, versions = np.random.default_rng(seed), 1, None, []
+    generator, version, chain_baseline_version, versions = np.random.default_rng(seed), 1, None, []
     for _ in range(DAY_COUNT):
         values = generator.standard_normal((3, ROW_COUNT))
         values[0, :FRAUD_COUNT] += 2
-        old, new, anchor = (
+        old, new, chain_baseline = (
             np.float32(compute_scores(values, item))
-            for item in (version, version + 1, anchor_version or 1)
+            for item in (version, version + 1, chain_baseline_version or 1)
         )
         baseline = Baseline(
-            version, [b"old"], anchor=anchor_version and Anchor(anchor_version, [b"a"])
+            version,
+            [b"old"],
+            chain_baseline=chain_baseline_version and ChainBaseline(chain_baseline_version, [b"a"]),
         )
         job = Mock(baseline=baseline, feature_spec=FEATURE_SPEC, chunk_digests=[b""])
         job.table_findings = []
         job.spec.warm_start_version = version if is_warm else None
         classes = np.split(new, [FRAUD_COUNT])
         shard = msgspec.msgpack.encode([[0, *(item.tobytes() for item in classes)]])
-        chunks, auc = {b"old": old.tobytes(), b"a": anchor.tobytes()}, estimate_auc(*classes).value
+        chunks, auc = (
+            {b"old": old.tobytes(), b"a": chain_baseline.tobytes()},
+            estimate_auc(*classes).value,
+        )
         if (promotion := decide_promotion(job, chunks, True, Mock(), [shard], auc)).is_promoted:
-            version, anchor_version = version + 1, promotion.anchor_version
+            version, chain_baseline_version = version + 1, promotion.chain_baseline_version
         versions.append(version)
     return versions
 
@@ -77,18 +82,21 @@ def test_equally_good_versions_are_promoted(seed, is_warm):
     assert run_chain(seed, rotate_noise, is_warm)[-1] == DAY_COUNT + 1
 
 
-def test_anchor_is_the_last_cold_start_clear_gain_or_operators_promotion(monkeypatch):
+def test_chain_baseline_is_the_last_cold_start_clear_gain_or_operators_promotion(monkeypatch):
     system = System(ROW_COUNTS)
 
-    def get_anchor():
-        return system.coordinator.get_model().state.create_summary().anchor_version
+    def get_chain_baseline():
+        return system.coordinator.get_model().state.create_summary().chain_baseline_version
 
     run_job(system)
-    assert run_job(system, warm_start_version=4).auc_difference.low > 0 and get_anchor() is None
+    assert (
+        run_job(system, warm_start_version=4).auc_difference.low > 0
+        and get_chain_baseline() is None
+    )
     difference = msgspec.structs.replace(system.get_status().job.promotion.auc_difference, low=0)
     monkeypatch.setattr("fedauc.rounds.policy.model_comparison.compare_auc", lambda *_: difference)
-    assert run_job(system, warm_start_version=8).is_promoted and get_anchor() == 8
-    assert run_job(system).is_promoted and get_anchor() is None
-    assert run_job(system, warm_start_version=16).is_promoted and get_anchor() == 16
+    assert run_job(system, warm_start_version=8).is_promoted and get_chain_baseline() == 8
+    assert run_job(system).is_promoted and get_chain_baseline() is None
+    assert run_job(system, warm_start_version=16).is_promoted and get_chain_baseline() == 16
     promote_version(system, 20, "accept")
-    assert get_anchor() is None
+    assert get_chain_baseline() is None

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fedauc.data.features.hash_filter import create_hash_filter
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.data_report import SHARED_ROWS, DataFinding, DataReport, FilterMatches
-from fedauc.rounds.state.shared_rows import SharedRowTally, create_tally
+from fedauc.rounds.state.shared_rows import SharedRowCounter, create_shared_row_counter
 from testing.split_tables import create_table, read_table
 from tests.rounds import promotions
 from tests.rounds.harness import FEATURE_SPEC, System
@@ -67,19 +67,19 @@ def create_reports(seed, shared_count, member_count=1000):
 def test_small_sample_of_a_million_fraud_rows_is_found_in_the_sum_of_the_matches(
     seed, shared_count
 ):
-    tally = SharedRowTally()
-    tally.add_reports(create_reports(seed, shared_count), [])
-    assert tally.is_table_shared(5000) == bool(shared_count)
-    assert tally.shared_count == pytest.approx(shared_count, abs=400)
+    counter = SharedRowCounter()
+    counter.add_reports(create_reports(seed, shared_count), [])
+    assert counter.is_table_shared(5000) == bool(shared_count)
+    assert counter.shared_count == pytest.approx(shared_count, abs=400)
 
 
 @pytest.mark.parametrize(("shared_count", "match_count"), [(0, 10**9), (5000, 0)])
 def test_false_counts_of_one_member_do_not_decide(shared_count, match_count):
-    reports, tally = create_reports(0, shared_count), SharedRowTally()
+    reports, counter = create_reports(0, shared_count), SharedRowCounter()
     matches = FilterMatches(10**9, match_count, float(not match_count))
     reports["hostile"] = DataReport(job_id=1, row_counts=(10**9, 0), filter_matches=matches)
-    tally.add_reports(reports, [Enrollment("hostile", 1, (100 if match_count else 10**6, 0))])
-    assert tally.is_table_shared(5000) == bool(shared_count)
+    counter.add_reports(reports, [Enrollment("hostile", 1, (100 if match_count else 10**6, 0))])
+    assert counter.is_table_shared(5000) == bool(shared_count)
 
 
 @pytest.mark.parametrize(("copy_count", "is_shared"), [(0, True), (150, False)])
@@ -89,7 +89,7 @@ def test_rows_without_an_id_may_match_as_often_as_the_tables_own_rows_do(
     table = create_table(0, 6000)
     spec = read_table(tmp_path, table.take(np.r_[:6000, :copy_count])).spec
     matches = FilterMatches(100_000, 2000, 0.01)
-    tally = create_tally(spec)
+    counter = create_shared_row_counter(spec)
     report = DataReport(job_id=1, row_counts=(100_000, 0), filter_matches=matches)
-    tally.add_reports({"bank": report}, [])
-    assert tally.is_table_shared(600) == is_shared
+    counter.add_reports({"bank": report}, [])
+    assert counter.is_table_shared(600) == is_shared

@@ -26,7 +26,7 @@ from fedauc.data.splitting.row_hashes import Mask, compute_group_ids
 from fedauc.errors import FedaucError, escape_text
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec
-from fedauc.protocol.operator_messages import Anchor, Baseline
+from fedauc.protocol.operator_messages import Baseline, ChainBaseline
 from fedauc.rounds.state.records import compute_digest
 from fedauc.training.holdout.chunks import MAX_CHUNK_BYTES, Indexes
 from fedauc.training.holdout.parts import compute_report_mask
@@ -73,9 +73,9 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) ->
     return ScoredBaseline(baseline, chunks, findings)
 
 
-def score_anchor(
+def score_chain_baseline(
     spec: JobSpec, model: TrainedModel, holdout: SplitHoldout
-) -> tuple[Anchor, dict[bytes, bytes]] | None:
+) -> tuple[ChainBaseline, dict[bytes, bytes]] | None:
     """Return None if the table no longer has the columns of `model`, which ends its chain."""
     if not set(model.feature_spec.column_names) <= set(holdout.batches[0].cells.column_names):
         return None
@@ -85,7 +85,7 @@ def score_anchor(
     except FedaucError:  # The promoted model has the same error, or a column has another type.
         return None
     digests, chunks = _create_chunks(np.concatenate(scores).tobytes())
-    return Anchor(model.version, digests), chunks
+    return ChainBaseline(model.version, digests), chunks
 
 
 def _create_chunks(data: bytes) -> tuple[list[bytes], dict[bytes, bytes]]:

@@ -17,7 +17,7 @@ from typing import Any
 
 import msgspec
 
-from fedauc.client.jobs.baseline import ScoredBaseline, score_anchor, score_baseline
+from fedauc.client.jobs.baseline import ScoredBaseline, score_baseline, score_chain_baseline
 from fedauc.client.jobs.holdout_checks import refuse_inverted_labels
 from fedauc.client.jobs.submission import (
     adapt_job_table,
@@ -106,11 +106,11 @@ class JobUpload:
         holdout = await asyncio.to_thread(adapt_job_table, spec, holdout, parent, fraud_ceiling)
         resolved = resolve_model(spec, parent, holdout.spec, fraud_ceiling)
         arguments = spec, request_id, holdout, parent, fraud_ceiling, on_chunk, on_reference
-        _, request, scored, anchor = await asyncio.gather(
+        _, request, scored, chain_baseline = await asyncio.gather(
             self._complete_feature_spec(resolved, holdout),
             asyncio.to_thread(create_request, *arguments),
             self._score_baseline(holdout),
-            self._score_anchor(summary, parent, holdout),
+            self._score_chain_baseline(summary, parent, holdout),
         )
         # The table digests come from a second read of the files.
         if changes := file_versions ^ await asyncio.to_thread(read_file_versions, spec):
@@ -121,7 +121,9 @@ class JobUpload:
             request,
             feature_spec=self._feature_spec,
             attempt_id=self._attempt_id,
-            baseline=msgspec.structs.replace(scored.baseline, anchor=anchor) if scored else None,
+            baseline=msgspec.structs.replace(scored.baseline, chain_baseline=chain_baseline)
+            if scored
+            else None,
             table_findings=split_findings + (scored.findings if scored else []),
         )
 
@@ -170,23 +172,24 @@ class JobUpload:
             self._start_task(self._store_chunk, digest, data)
         return scored
 
-    async def _score_anchor(
+    async def _score_chain_baseline(
         self, summary: api.ModelSummary | None, parent: TrainedModel | None, holdout: SplitHoldout
-    ) -> api.Anchor | None:
+    ) -> api.ChainBaseline | None:
         if not (summary and parent and parent.version == summary.promoted_version):
             return None
-        if summary.anchor_version is None:
+        if summary.chain_baseline_version is None:
             return None
-        request = api.GetModel(summary.anchor_version, summary.name)
+        request = api.GetModel(summary.chain_baseline_version, summary.name)
         model = TrainedModel(
             **msgspec.structs.asdict(await self._call_leader(request, StoredModel))
         )
-        if (scored := await asyncio.to_thread(score_anchor, self._spec, model, holdout)) is None:
+        scored = await asyncio.to_thread(score_chain_baseline, self._spec, model, holdout)
+        if scored is None:
             return None
-        anchor, chunks = scored
+        chain_baseline, chunks = scored
         for digest, data in chunks.items():
             self._start_task(self._store_chunk, digest, data)
-        return anchor
+        return chain_baseline
 
     async def _store_chunk(self, digest: bytes, data: bytes) -> None:
         self._chunks[digest] = data

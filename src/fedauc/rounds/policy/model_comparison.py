@@ -122,32 +122,35 @@ def _compare_models(
     promotion = Promotion(is_promoted, reason, baseline.version, baseline_auc, difference)
     if not is_promoted or job.spec.warm_start_version != baseline.version:
         return promotion
-    if (anchor := baseline.anchor) is None:
-        return _keep_anchor(promotion, baseline.version, difference)
-    data = b"".join(chunks[digest] for digest in anchor.chunk_digests)
+    if (chain_baseline := baseline.chain_baseline) is None:
+        return _keep_chain_baseline(promotion, baseline.version, difference)
+    data = b"".join(chunks[digest] for digest in chain_baseline.chunk_digests)
     positive, negative = np.split(np.frombuffer(data, np.float32)[is_compared], [len(positive)])
     difference = compare_auc((positive, negative), scores, group_ids)
     if loss := next(_list_chain_losses((positive, negative), scores, difference), ""):
-        reason = f"over the warm starts since version {anchor.version}, {loss}, so start cold"
+        reason = (
+            f"over the warm starts since version {chain_baseline.version}, {loss}, so start cold"
+        )
         return msgspec.structs.replace(
             promotion, is_promoted=False, reason=f"{reason}; {promotion.reason}"
         )
-    return _keep_anchor(promotion, anchor.version, difference)
+    return _keep_chain_baseline(promotion, chain_baseline.version, difference)
 
 
-def _keep_anchor(promotion: Promotion, version: int, difference: Estimate) -> Promotion:
-    """Only a clear gain moves the anchor. Gains by chance would let it follow a slow decline."""
-    is_better = difference.low > 0
-    return promotion if is_better else msgspec.structs.replace(promotion, anchor_version=version)
+def _keep_chain_baseline(promotion: Promotion, version: int, difference: Estimate) -> Promotion:
+    """Only a clear gain replaces it. Gains by chance would let it follow a slow decline."""
+    if difference.low > 0:
+        return promotion
+    return msgspec.structs.replace(promotion, chain_baseline_version=version)
 
 
 def _list_chain_losses(
-    anchor: ClassScores, scores: ClassScores, difference: Estimate
+    chain_baseline: ClassScores, scores: ClassScores, difference: Estimate
 ) -> Iterator[str]:
     """Distant versions differ more by chance, so even `MAX_AUC_LOSS` must be significant."""
     if difference.value < -MAX_AUC_LOSS and difference.high < 0:
         yield f"the AUC falls by {-difference.value:.4f}"
-    yield from _compare_recalls(anchor, scores)
+    yield from _compare_recalls(chain_baseline, scores)
 
 
 def _compare_recalls(baseline: ClassScores, scores: ClassScores) -> Iterator[str]:

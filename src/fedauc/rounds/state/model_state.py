@@ -39,7 +39,7 @@ from fedauc.rounds.state.records import (
     VersionRecord,
     compute_digest,
 )
-from fedauc.rounds.state.shared_rows import SharedRowTally, create_tally
+from fedauc.rounds.state.shared_rows import SharedRowCounter, create_shared_row_counter
 from fedauc.rounds.state.spilled_list import SpilledList, create_spilled_field
 
 # At most this many other entries lie between a version and the mark or job start before it. They
@@ -77,7 +77,7 @@ class JobState(msgspec.Struct):
     pool_indexes: dict[int, int] = {}  # The log index of each version in its pool.
     report_indexes: list[int] = []  # Those of its `MembersReported`.
     members_with_new_data: set[str] = set()
-    shared_rows: SharedRowTally = msgspec.field(default_factory=SharedRowTally)
+    shared_rows: SharedRowCounter = msgspec.field(default_factory=SharedRowCounter)
 
 
 class ModelState(msgspec.Struct):
@@ -106,7 +106,7 @@ class ModelState(msgspec.Struct):
 
     promoted_version: int = 0  # 0 until a version is promoted.
     promotion_index: int = 0  # The log index of the newest promotion.
-    anchor_version: int | None = None  # The promoted version's `Promotion.anchor_version`.
+    chain_baseline_version: int | None = None  # That of the promoted version's `Promotion`.
     manual_promotions: list[ManualPromotion] = []
     # Each member's newest declaration in a finished job, unless it was empty or was revoked.
     usual_row_counts: dict[int, tuple[int, int]] = {}
@@ -176,7 +176,7 @@ class ModelState(msgspec.Struct):
                 retrain and (not retrain.promotion or retrain.promotion.outcome == "not promoted")
             ),
             sum(pair[0] for pair in ceilings if pair),
-            self.anchor_version,
+            self.chain_baseline_version,
         )
 
     def is_newest_job_loadable(self) -> bool:
@@ -276,7 +276,7 @@ class ModelState(msgspec.Struct):
         is_retry = any(item.attempt_id == promotion.attempt_id for item in self.manual_promotions)
         if not is_retry or record.format_version < 3:
             self.promoted_version, self.promotion_index = promotion.version, self.applied_index
-            self.anchor_version = None
+            self.chain_baseline_version = None
             self.manual_promotions.append(replace(promotion, log_index=self.applied_index))
 
     def _create_job(self, record: JobDescription) -> Job:
@@ -313,8 +313,8 @@ class ModelState(msgspec.Struct):
         if job.parent_version and 0 < job.parent_version <= self.version:
             job = replace(job, has_member_rows=self.find_job(job.parent_version).has_member_rows)
         self.jobs.append(replace(job, started_at=job.advanced_at))
-        tally = create_tally(record.feature_spec)
-        self.job_state = JobState(snapshot_index=self.applied_index, shared_rows=tally)
+        counter = create_shared_row_counter(record.feature_spec)
+        self.job_state = JobState(snapshot_index=self.applied_index, shared_rows=counter)
 
     def _add_version(self, record: VersionRecord, digest: bytes) -> None:
         if (record.version, record.parent_digest) != (self.version + 1, self.digest):
@@ -367,7 +367,7 @@ class ModelState(msgspec.Struct):
         self._end_job(state="finished", promotion=promotion)
         if promotion and promotion.is_promoted:
             self.promoted_version, self.promotion_index = record.version, self.applied_index
-            self.anchor_version = promotion.anchor_version
+            self.chain_baseline_version = promotion.chain_baseline_version
         for member_index, update in self.accepted.items():
             is_revoked = self.roster[member_index].name in self.jobs[-1].revoked_members
             if update.job_id == record.job_id and any(update.row_counts) and not is_revoked:

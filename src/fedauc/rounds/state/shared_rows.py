@@ -26,7 +26,7 @@ class _MemberMatches(msgspec.Struct, frozen=True, array_like=True, order=True):
     expected_count: float = 0.0
 
 
-class SharedRowTally(msgspec.Struct):
+class SharedRowCounter(msgspec.Struct):
     chance_match_share: float = 0.0
     matches: dict[str, _MemberMatches] = {}  # By name: the highest of the member's reports.
     shared_count: float = 0.0  # The highest estimate of the report's fraud rows in members' files.
@@ -65,6 +65,6 @@ class SharedRowTally(msgspec.Struct):
         return _MemberMatches(reported_count, fraud_count * (match_share - expected_share), *counts)
 
 
-def create_tally(spec: FeatureSpec) -> SharedRowTally:
+def create_shared_row_counter(spec: FeatureSpec) -> SharedRowCounter:
     share = spec.split.chance_match_share if spec.split else None
-    return SharedRowTally(0.0 if spec.id_column else share or MAX_CHANCE_MATCH_SHARE)
+    return SharedRowCounter(0.0 if spec.id_column else share or MAX_CHANCE_MATCH_SHARE)
