@@ -9,6 +9,7 @@
 - **Rejected:** a log record of the copy, which cannot be committed while the old archive is unreachable. A timer instead of the
   connection, which would restart the copying on a slow link. Erasing the copy automatically, because a deleted directory and a missing
   mount look alike, so the declaration is needed anyway.
-- **Limit:** only the replicas that served a pending replica know of it. If all of their directories are replaced, `erase` omits it.
+- **Limit:** a restore replaces the replicas' records. The command therefore also keeps one in the authority's directory, and after a
+  restore only an `erase` with that directory names the copy.
 - **Cost:** one synced file write per copy. `erase` also names a copy that happens to hold no table.
 - **Test:** `test_confirmed_erasure_leaves_no_row_in_any_file`.

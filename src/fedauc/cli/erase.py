@@ -48,6 +48,8 @@ def erase_tables(
 
     Without options, it shows the progress. Exits with 1 while an erasure is incomplete.
     """
+    from fedauc.deployment.pending_copies import PendingCopies
+
     if copies_deleted and not before:
         raise FedaucError("--copies-deleted requires --before")
     with open_cluster(operator) as cluster:
@@ -60,6 +62,9 @@ def erase_tables(
             print("no held-out table has been erased")
             return
         details = _wait_for_replicas(cluster, erasure.record_index, timeout)
+        copies = PendingCopies(operator, cluster.get_generation())
+    if copies_deleted:
+        copies.forget_copies()
     print_table(
         ["replica", "erasure"], [[key, item or "complete"] for key, item in details.items()]
     )
@@ -69,6 +74,8 @@ def erase_tables(
             f"the {subject} are not erased everywhere yet. The erasure is committed, and each "
             "replica continues it without a command; run `fedauc erase` to check it"
         )
+    if remainder := copies.describe_copies():
+        raise FedaucError(f"the {subject} are not erased everywhere yet: {remainder}")
     print(f"the {subject} are erased from every replica and any archive")
 
 

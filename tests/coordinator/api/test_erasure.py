@@ -122,6 +122,8 @@ def test_jobs_keep_their_tables_until_they_end_and_retention_needs_no_command(tm
         runbook.run_job()
         wait_until(lambda: list_files_with_rows(tmp_path, rows))
         time.sleep(1)  # The table is then older than the period.
+        last_index = client.get_erasure().last_index
+        assert client.set_retention(1e-5).last_index > last_index
         assert "period: 1e-05 days" in runbook.run_command(
             "erase", "--retention-days", 1e-5, "--timeout", 120
         )

@@ -28,7 +28,7 @@ class Campaign:
         self.runbook, self.random = runbook, Random(seed)
         self.directories = runbook.directories
         self.table = pq.read_table(runbook.cluster.holdout)
-        self.rows, self.copied_rows = set(), set()
+        self.rows = set()
         self.operator_directory = runbook.cluster.directory / "operator"
         self.version, self.copies = 0, []
         self.archive = runbook.root / "archive"
@@ -51,7 +51,7 @@ class Campaign:
     def damage_chunk(self):
         self.runbook.kill_replicas(directory := self.random.choice(self.directories[1:]))
         entries = [data for *_, data in open_log_read_only(directory / "log")]
-        chunk = self.random.choice([data for data in entries if is_chunk_entry(data)][:-1])
+        chunk = self.random.choice([data for data in entries if is_chunk_entry(data)])
         self.runbook.start_replicas(directory)
         self.wait_for_replicas()
         with (directory / "log" / records.get_segment_name(1)).open("r+b") as file:
@@ -86,15 +86,22 @@ class Campaign:
 
         with patch.object(change, "_propose_record", AsyncMock()):
             asyncio.run(copy_log())
-        self.copied_rows = set(self.rows)
-        assert all(list_files_with_rows(path, self.rows) for path in self.copies)
+        rows = set(self.rows)
+        assert all(list_files_with_rows(path, rows) for path in self.copies)
+        self.upload_table()
+        assert not any(list_files_with_rows(path, self.rows - rows) for path in self.copies)
+        runbook.client.erase_tables(datetime.fromtimestamp(1, UTC))
+        wait_until(self.is_named_by_replicas)
         runbook.reconfigure_cluster("--cancel")
+
+    def is_named_by_replicas(self):
+        statuses = self.runbook.client.get_replica_statuses()
+        text = " ".join(item.erasure.detail for item in statuses if not isinstance(item, str))
+        return "replica 3" in text and self.copies[1].as_uri() in text
 
     def erase_tables(self, date, rows):
         options = "--before", date, "--timeout"
         if self.copies:
-            later_rows = self.rows - self.copied_rows
-            assert not any(list_files_with_rows(path, later_rows) for path in self.copies)
             names = "replica 3", self.copies[1].as_uri()
             wait_until(lambda: self.is_refused([*options, 1], names))
             self.runbook.destroy_replicas(self.copies[0])
@@ -106,7 +113,7 @@ class Campaign:
     def is_refused(self, options, names):
         result = self.runbook.cluster.run_command("erase", *options)
         assert result.returncode == 1
-        return all(name in result.stdout for name in names)
+        return all(name in result.stdout + result.stderr for name in names)
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -115,10 +122,12 @@ def test_confirmed_erasure_leaves_no_row_in_any_file(tmp_path, seed):
         campaign = Campaign(runbook, seed)
         campaign.upload_table()
         date = datetime.now(UTC).isoformat()
-        campaign.reuse_table()
+        for _ in range(2):
+            campaign.reuse_table()
         old_rows = set(campaign.rows)
-        steps = [campaign.wipe_replica, campaign.restore_from_archive, campaign.interrupt_change]
-        for step in campaign.random.sample(steps, len(steps)):
+        steps = [campaign.restore_from_archive, campaign.interrupt_change][:: (-1) ** seed]
+        steps.insert(campaign.random.randrange(3), campaign.wipe_replica)
+        for step in steps:
             step()
             campaign.wait_for_replicas()
         campaign.upload_table()

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fedauc.client.reconfiguration.change import Change, ChangeRequest, format_ids
 from fedauc.client.reconfiguration.survey import POLL_SECONDS
 from fedauc.deployment.config import OperatorConfig
+from fedauc.deployment.pending_copies import PendingCopies
 from fedauc.deployment.replica_changes import find_initial_key
 from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
@@ -40,6 +41,7 @@ class PlannedChange(Change):
             # A current archive without its identity is lost, and must not pass for a new one.
             await self.check_archive(may_create=self.archive_url != parent.archive_url)
         await self._omit_voters_without_disk()
+        self._record_copies()
         survey.set_request(
             PrepareGeneration(
                 self.delegation, parent, self.archive_url, key_digests, self._list_rejoining_keys()
@@ -57,6 +59,13 @@ class PlannedChange(Change):
         await self._omit_voters_without_disk()
         self._require_first_quorum()
         await self._propose_record(voters, discarded)
+
+    def _record_copies(self) -> None:
+        copies = PendingCopies(self.config.directory, self.parent)
+        copies.add_copy(self.archive_url, self.archive_url)
+        for voter in map(self.survey.identify_voter, self.present_voters):
+            if (report := self.survey.get_report(voter)) and report.role != "voter":
+                copies.add_copy(voter.key_digest, f"replica {voter.replica_id}")
 
     def _list_discarded(self) -> list[Generation]:
         conflicts = self.config.credentials.pin.conflicts

@@ -76,11 +76,11 @@ class Eraser:
         log: ReplicatedLog,
         leader_log: LeaderLog,
         has_archive: bool,
-        list_pending_copies: Callable[[], list[str]],
+        describe_copies: Callable[[], str],
     ) -> None:
         self._coordinator, self._state, self._log = coordinator, coordinator.state, log
         self._config, self._leader_log, self._has_archive = config, leader_log, has_archive
-        self._list_pending_copies = list_pending_copies
+        self._describe_copies = describe_copies
         self._retired_log_error = ""
         self._retired_record_index = 0  # Of the erasure after which they were last checked.
 
@@ -97,11 +97,8 @@ class Eraser:
                 detail = status.erasure_error or "erasing the archive"
         if not detail and self._retired_record_index < erasure.record_index:
             detail = self._retired_log_error or "checking for retired logs"
-        if not detail and erasure.record_index and (names := self._list_pending_copies()):
-            detail = (
-                f"an unfinished `fedauc reconfigure` has copied the log to {' and '.join(names)}; "
-                "finish that change, or delete each copy and erase with --copies-deleted"
-            )
+        if not detail and erasure.record_index:
+            detail = self._describe_copies()
         return ErasureProgress(erasure.last_index, index, detail, erasure.record_index)
 
     async def run(self) -> None:

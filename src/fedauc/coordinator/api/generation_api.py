@@ -10,10 +10,10 @@ import msgspec
 
 from fedauc.client.operator.generation_connection import GenerationConnection
 from fedauc.coordinator.api.leader_log import create_author
-from fedauc.coordinator.storage.pending_copies import PendingCopies
 from fedauc.coordinator.storage.required_revocations import save_required_revocations
 from fedauc.deployment.archive_store import ArchiveStore, ArchiveStoreError
 from fedauc.deployment.config import ReplicaConfig
+from fedauc.deployment.pending_copies import PendingCopies
 from fedauc.errors import FedaucError
 from fedauc.pki.generation_pin import format_key_digest
 from fedauc.pki.identity import Identity

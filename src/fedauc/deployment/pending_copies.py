@@ -2,6 +2,7 @@
 
 `fedauc reconfigure` copies the log ahead to a new replica or archive. If it then fails, no erasure
 reaches that copy. So `fedauc erase` names it, until it is part of a generation or was deleted.
+The replicas' records serve every operator, and the authority's own outlasts a restore.
 """
 
 from collections.abc import Callable
@@ -24,7 +25,10 @@ class PendingCopies:
     """Each is identified by an archive's URL, or by the digest of a replica's key."""
 
     def __init__(
-        self, directory: Path, generation: Generation, get_deletion_index: Callable[[], int]
+        self,
+        directory: Path,
+        generation: Generation,
+        get_deletion_index: Callable[[], int] = lambda: 0,
     ) -> None:
         """`get_deletion_index` returns where the log last declares the copies deleted."""
         self._path, self._get_deletion_index = directory / PENDING_COPIES_FILE, get_deletion_index
@@ -39,13 +43,23 @@ class PendingCopies:
         if copies.keys() & self._named_keys:
             self._save_copies({key: copies[key] for key in copies.keys() - self._named_keys})
 
-    def add_copy(self, key: str, name: str, log_index: int) -> None:
+    def add_copy(self, key: str, name: str, log_index: int = 0) -> None:
         """Raises `OSError`."""
         if key and key not in self._named_keys and key not in (copies := self._list_copies()):
             self._save_copies(copies | {key: _Copy(name, log_index)})
 
-    def list_names(self) -> list[str]:
-        return sorted(item.name for item in self._list_copies().values())
+    def forget_copies(self) -> None:
+        if self._copies:
+            self._save_copies({})
+
+    def describe_copies(self) -> str:
+        """Return "" if there is none."""
+        if not (names := sorted({item.name for item in self._list_copies().values()})):
+            return ""
+        return (
+            f"an unfinished `fedauc reconfigure` has copied the log to {' and '.join(names)}; "
+            "finish that change, or delete each copy and erase with --copies-deleted"
+        )
 
     def _list_copies(self) -> dict[str, _Copy]:
         index = self._get_deletion_index()
