@@ -2,9 +2,11 @@ import numpy as np
 import pytest
 
 from benchmarks.quality.member_auc_falls import run_trial
+from fedauc.client.jobs.holdout_checks import list_recent_columns
 from fedauc.rounds.policy.model_comparison import MAX_AUC_LOSS
 from fedauc.rounds.state.member_evidence import estimate_member_auc
 from fedauc.training.contract.settings import TrainingSettings
+from testing.split_tables import create_table, read_table, set_column
 from tests.rounds import promotions
 from tests.rounds.false_scores import encode_entries
 from tests.rounds.harness import System
@@ -41,3 +43,11 @@ def test_fall_of_the_members_auc_by_0_015_is_found_with_2000_fraud_scores():
 def test_first_table_that_labels_half_of_its_fraud_as_legitimate_is_not_promoted(monkeypatch):
     monkeypatch.setattr(promotions, "LABELS", np.arange(250) < 25)
     assert not promotions.run_job(System(promotions.ROW_COUNTS)).is_promoted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no day shows the newest rows")
+def test_required_column_of_the_last_rows_is_measured_without_a_timestamp(tmp_path):
+    values = np.where(np.arange(14_000) < 13_000, np.nan, np.arange(14_000) % 50)
+    assert list_recent_columns(
+        read_table(tmp_path, set_column(create_table(0, 14_000), "new", values))
+    )
