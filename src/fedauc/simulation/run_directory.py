@@ -31,7 +31,7 @@ _CREDENTIAL_PATTERNS = (
 _OPERATOR_PATTERNS = (
     *_CREDENTIAL_PATTERNS,
     *("operator.toml", "ca-key.pem", "dashboard-password", "roster.json", "roster.lock"),
-    "dashboard-ca.pem",
+    *("dashboard-ca.pem", "seen-versions-*.json"),
 )
 _REPLICA_PATTERNS = (
     *_CREDENTIAL_PATTERNS,
