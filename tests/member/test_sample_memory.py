@@ -153,10 +153,30 @@ def test_wide_table_takes_little_more_than_its_sample(tmp_path, monkeypatch, fil
     with track_arrow_memory() as pool:
         bank.loader.prepare_partitions()
         assert count_legitimate_rows(bank) < 3500 and pool.max_memory() < 16 << 20
-        bank.row_limits = 1000, 20_000  # These rows have 16 MiB.
+        bank.row_limits = 1000, 20_000  # These rows have 8 MiB as float32.
         bank.run_job()
-        assert count_legitimate_rows(bank) < 23_000 and pool.max_memory() < 36 << 20
+        assert count_legitimate_rows(bank) < 23_000 and pool.max_memory() < 20 << 20
     assert_job_equals_full_read(bank, monkeypatch)
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".csv"])
+def test_rounded_numbers_change_no_result(tmp_path, monkeypatch, suffix):
+    def add_columns(columns):
+        count = len(columns["label"])
+        codes = (1 << 40) + bank.generator.integers(5, size=count)
+        extremes = bank.generator.choice([1e300, -1e-300, np.nan, 0.1, 7], count)
+        return {"code": codes * bank.generator.choice([1, 2], count), "extreme": extremes}
+
+    monkeypatch.setattr(sample_plan, "MAX_CLASS_BYTES", 1000)
+    bank = WindowBank(tmp_path, day_count=0, data=f"rows{suffix}")
+    write_table = pq.write_table if suffix == ".parquet" else pyarrow.csv.write_csv
+    write_table(bank.draw_table(add_columns, 3000), tmp_path / f"rows{suffix}")
+    for kind in "numeric", "numeric", "categorical", "numeric":
+        bank.fit_spec(add_columns, **{kind: ("code",)})
+        assert_job_equals_full_read(bank, monkeypatch)
+        assert list_partitions(bank)[0].sample.cells["amount"].type == pa.float32()
+        bank.loader.prepare_partitions()
+        bank.restart()
 
 
 @pytest.mark.parametrize("has_ids", [False, True])

@@ -98,6 +98,7 @@ class _StoredPartition(msgspec.Struct):
     priorities: bytes
     id_sketch: tuple[bytes, bytes, int, int, float] | None
     number_keys: frozenset[str]
+    rounded_keys: frozenset[str]
     has_reserved_rows: bool
     summary: _StoredSummary
     format_version: Literal[4] = 4  # Also raised when the same file would give another sample.
@@ -140,6 +141,7 @@ class CacheDirectory:
             np.frombuffer(stored.priorities),
             sketch,
             stored.number_keys,
+            stored.rounded_keys,
             stored.has_reserved_rows,
         )
         return partition, stored.stamp, stored.summary.decode_summary()
@@ -161,6 +163,7 @@ class CacheDirectory:
             partition.priorities.tobytes(),
             (ids[0].tobytes(), ids[1].tobytes(), *ids[2:]) if ids else None,
             partition.number_keys,
+            partition.rounded_keys,
             partition.has_reserved_rows,
             _StoredSummary.from_summary(summary),
         )

@@ -11,6 +11,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 
+import pyarrow as pa
 from xxhash import xxh3_64_intdigest
 
 from fedauc.data.errors import DataError
@@ -87,6 +88,8 @@ class PartitionCache:
                 totals = add_counts(totals, entry.partition.row_counts)
                 id_count += entry.partition.row_counts[1]
                 _shrink_entry(entry, plan, id_count, len(files))
+        if changed_files:
+            pa.default_memory_pool().release_unused()
         totals, id_count = self._count_used_rows(), self._count_sketched_ids()
         for name, entry in self.entries.items():
             plan = SamplePlan(row_limits, totals, is_counted=name not in self._unused_paths)

@@ -68,6 +68,17 @@ class Batch:
                 cells = cells.set_column(index, cells.field(index).with_type(values.type), values)
         return replace(self, cells=cells)
 
+    def round_numbers(self, columns: Collection[str]) -> Self:
+        """Replace the cells of `columns` by their `read_numbers`, where that is smaller."""
+        if not columns:
+            return self
+        names, arrays = self.cells.column_names, self.cells.columns
+        for index, (name, values) in enumerate(zip(names, arrays, strict=True)):
+            is_small = pa.types.is_primitive(values.type) and values.type.bit_width <= 32
+            if name in columns and not is_small:
+                arrays[index] = pa.array(self.read_numbers(name))
+        return replace(self, cells=pa.RecordBatch.from_arrays(arrays, names))
+
     def validate_text(self) -> Self:
         """Raise for a string that is not UTF-8, which Arrow's Parquet reader does not check."""
         cells = self.cells

@@ -3,7 +3,7 @@
 The reader of a column takes up to 3 MiB, and a sampler holds more rows than it returns.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import replace
 
 import pyarrow as pa
@@ -22,7 +22,11 @@ def has_late_columns(table: Table, column_count: int) -> bool:
 
 
 def add_late_columns(
-    sample: Batch, table: Table, selection: Selection, columns: Sequence[str]
+    sample: Batch,
+    table: Table,
+    selection: Selection,
+    columns: Sequence[str],
+    rounded_columns: Collection[str],
 ) -> Batch:
     """Return `sample`, which has rows of `table`, with those rows' cells of `columns`."""
     order = sample.row_numbers.argsort()
@@ -34,7 +38,8 @@ def add_late_columns(
             first = batch.row_numbers[0]
             rows = row_numbers[slice(*row_numbers.searchsorted([first, first + len(batch)]))]
             if len(rows):
-                parts.append(batch.take_rows(rows - first).decode_dictionaries())
+                part = batch.take_rows(rows - first).decode_dictionaries()
+                parts.append(part.round_numbers(rounded_columns))
         arrays += [
             pa.concat_arrays([part.get_column(column) for part in parts]).take(positions)
             for column in group

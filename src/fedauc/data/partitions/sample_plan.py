@@ -38,6 +38,9 @@ class SamplePlan(NamedTuple):
         )
         return positive, negative
 
+    def is_limited_by_bytes(self, row_bytes: float) -> bool:
+        return HEADROOM_FACTOR * max(self.row_limits or [0]) * row_bytes > MAX_CLASS_BYTES
+
     def compute_expected_sizes(
         self, row_counts: RowCounts, row_bytes: float, slack_factor: float = 1
     ) -> list[float]:

@@ -89,6 +89,7 @@ class Partition:
     priorities: NDArray[np.float64]  # In [0, 1) for positive rows, and in [1, 2) for negative ones.
     id_sketch: IdSketch | None  # None if the request has no `id_column`.
     number_keys: frozenset[str]  # Columns that are known to have no invalid number in any row.
+    rounded_keys: frozenset[str]  # Columns whose cells serve only as float32 numbers.
     has_reserved_rows: bool = False  # The other fields omit them: see `member_rule.py`.
 
     @property
@@ -155,6 +156,9 @@ class Partition:
         number_keys = self.column_keys.intersection(map(normalize_column_name, numbers))
         if len(cells) and not number_keys <= self.number_keys:
             return None
+        categories = set(request.columns).difference(numbers, request.withheld_columns)
+        if not self.rounded_keys.isdisjoint(map(normalize_column_name, categories)):
+            return None
         may_differ = required_keys or request.number_columns != old.number_columns
         if may_differ and not self._has_same_layout(file, request):
             return None
@@ -219,6 +223,9 @@ def read_partition(
     early_columns = exclude_columns(selection.columns, late_columns)
     number_check = NumberCheck(table, selection, early_columns, request.number_columns is not None)
     row_bytes = table.estimate_row_bytes(selection.columns)
+    rounded_columns = set(request.number_columns or ()).difference(request.withheld_columns)
+    if not plan.is_limited_by_bytes(row_bytes):  # Exact cells also serve a job with other types.
+        rounded_columns.clear()
     max_sizes = plan.compute_sizes((1 << 62, 1 << 62), row_bytes)
     sampler = RowSampler(max_sizes, seed, request.id_column)
     spellings: set[str] = set()
@@ -231,7 +238,7 @@ def read_partition(
         number_check.add_batch(batch)
         if row_filter:
             batch, labels = row_filter.select_rows(batch, labels)
-        sampler.add_batch(batch, labels)
+        sampler.add_batch(batch.round_numbers(rounded_columns), labels)
     reader.check_spellings()
     if row_filter:
         row_filter.require_keys(file.name)
@@ -241,7 +248,7 @@ def read_partition(
     if result := sampler.take_sample((positive_size, negative_size)):
         sample, priorities = result
         if late_columns:
-            sample = add_late_columns(sample, table, selection, late_columns)
+            sample = add_late_columns(sample, table, selection, late_columns, rounded_columns)
         cells = sample.cells.select(columns)
         untyped_columns = list(filter(set(sample.untyped_columns).__contains__, columns))
         sample = replace(sample, cells=cells, untyped_columns=untyped_columns)
@@ -254,6 +261,7 @@ def read_partition(
     return Partition(
         *(file.name, checksum, request, frozenset(keys), frozenset(spellings)),
         *(counts, sample, priorities, sketch, number_check.list_valid_keys()),
+        frozenset(map(normalize_column_name, rounded_columns)),
         has_reserved_rows=bool(row_filter and row_filter.has_reserved_rows),
     )
 
