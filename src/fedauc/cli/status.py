@@ -8,6 +8,7 @@ import typer
 from fedauc.cli.options import JsonOutput, OperatorDirectory, print_json, print_table
 from fedauc.cli.reconfigure import describe_generation
 from fedauc.errors import escape_text
+from fedauc.pki.identity import DEFAULT_MODEL
 
 if TYPE_CHECKING:
     from fedauc.protocol.operator_messages import ReplicaStatus
@@ -48,7 +49,7 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
                 replica_id,
                 status.log.role,
                 status.log.term,
-                status.version,
+                _describe_versions(status),
                 status.connected_member_count if status.is_serving else "",
                 "; ".join(filter(None, [status.log.detail, status.disk_warning])),
             ]
@@ -84,6 +85,12 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
         if job_error:
             print("", escape_text(job_error), sep="\n")
     raise typer.Exit(0 if has_leader else 1)
+
+
+def _describe_versions(status: "ReplicaStatus") -> str:
+    if status.model_versions.keys() <= {DEFAULT_MODEL}:
+        return str(status.version)
+    return ", ".join(f"{name}: {version}" for name, version in status.model_versions.items())
 
 
 def _describe_generations(

@@ -9,6 +9,9 @@ import numpy as np
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.coordinator.dashboard.server import Dashboard
 from fedauc.deployment.config import ReplicaAddress, ReplicaConfig
+from fedauc.evaluation.figures import summarize_result
+from fedauc.evaluation.layout import EvaluationSettings
+from fedauc.evaluation.result import AlertFigures, EvaluationResult, Figures, MemberCounts
 from fedauc.pki.authority import Authority
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job_report import JobReport, MemberOutcome, ScreeningFinding
@@ -42,6 +45,41 @@ def create_job(last_version, job_id=1, start_version=0, **fields):
         submitted_at=1e9,
         started_at=1e9,
         **fields,
+    )
+
+
+def create_result(job_id, version, auc, hours=0, margin="The margin is small.", **fields):
+    """Of 12 members, `absent` did not answer."""
+    members = [MemberCounts(f"bank_{index:04}", "counted", (10, 1000)) for index in range(11)]
+    closed = dict.fromkeys(set(Figures.__struct_fields__) - {"thresholds"})
+    defaults = {
+        "model_name": "default",
+        "settings": EvaluationSettings(version=version, segment_column=MARKUP),
+        "fraud_row_count": 110,
+        "legitimate_row_count": 11_000,
+        "recall_at_0_1_percent": 0.3,
+        "recall_at_1_percent": 0.6,
+        "thresholds": [
+            AlertFigures(
+                stated_false_positive_rate=0.01,
+                score=1.0,
+                recall=0.5,
+                false_positive_rate=0.012,
+                alert_rate=None,
+            )
+        ],
+        "member_count": len(members),
+        "segments": {MARKUP: Figures(thresholds=[], **closed)},
+        "drift": None,
+        "members": [*members, MemberCounts("absent", "missing")],
+    }
+    return EvaluationResult(
+        job_id=job_id,
+        version=version,
+        auc=auc,
+        created_at=1e9 + 3600 * hours,
+        margin=margin,
+        **defaults | fields,
     )
 
 
@@ -120,7 +158,8 @@ class MemoryPeers:
 
 
 class ControlledSource:
-    def __init__(self, replica_id, jobs):
+    def __init__(self, replica_id, jobs, results=None):
+        self.results = results  # Of the evaluations, by job ID.
         self.replica_id, self.jobs, self.read_count = replica_id, jobs, 0
         self.role = "follower" if replica_id else "leader"
         self.impairment, self.promoted_version = "", None
@@ -136,14 +175,17 @@ class ControlledSource:
             self.impairment,
             self.impairment,
         )
-        version = self.jobs[-1].last_version if self.jobs else 0
-        return ReplicaStatus(self.replica_id, log, version, self.role == "leader", 12, [])
+        versions = {job.model_name: job.last_version for job in self.jobs}
+        fields = versions.get("default", 0), self.role == "leader", 12, []
+        return ReplicaStatus(self.replica_id, log, *fields, model_versions=versions)
 
     def list_jobs(self):
         return self.jobs
 
     def get_job_status(self, job):
-        if self.role != "leader":
+        if job.state == "queued":
+            return JobStatus(job, "queued behind job 1 of the same model")
+        if self.role != "leader" or job.has_ended:
             return JobStatus(job)
         return JobStatus(job, "below the quorum", [f"missing {MARKUP}"], {MARKUP: MARKUP})
 
@@ -151,13 +193,25 @@ class ControlledSource:
         self.read_count += 1
         return create_summary(version + 10 * (model_name != "default"))
 
+    def read_evaluation(self, job_id):
+        return self.results[job_id]
+
     def list_models(self):
-        models = {"default": ModelSummary("default", 12, 0, self.promoted_version, None, None, [])}
-        for job in self.jobs:
-            promoted_version = self.promoted_version if job.model_name == "default" else None
-            fields = 12, job.last_version, promoted_version, job.job_id, None, []
-            models[job.model_name] = ModelSummary(job.model_name, *fields)
-        return list(models.values())
+        names = dict.fromkeys(["default", *(job.model_name for job in self.jobs)])
+        return [self._summarize_model(name) for name in names]
+
+    def _summarize_model(self, name):
+        jobs = [job for job in self.jobs if job.model_name == name]
+        started = [job for job in jobs if job.state != "queued"][::-1]
+        return ModelSummary(
+            name,
+            12 if jobs or not self.jobs else 0,
+            started[0].last_version if started else 0,
+            self.promoted_version if name == "default" else None,
+            next((job.job_id for job in started if not job.evaluated_version), None),
+            next((job.job_id for job in started if job.state == "running"), None),
+            [job.job_id for job in jobs if job.state == "queued"],
+        )
 
     def list_manual_promotions(self, model_name):
         return self.manual_promotions if model_name == "default" else []
@@ -170,7 +224,7 @@ class Dashboards:
     """Replica 0 leads, replica 1 follows and serves `url`, and replica 2 never answers."""
 
     def __init__(self, directory):
-        self.jobs, self.authority = [], Authority.create_root("test")
+        self.jobs, self.results, self.authority = [], {}, Authority.create_root("test")
         with ExitStack() as stack:
             sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in "012"]
             ports = [item.getsockname()[1] for item in sockets]
@@ -188,7 +242,7 @@ class Dashboards:
             (config.directory / "dashboard-password").write_text(PASSWORD + "\n")
             config.log_directory.mkdir()
             self.configs.append(config)
-            self.sources.append(ControlledSource(replica_id, self.jobs))
+            self.sources.append(ControlledSource(replica_id, self.jobs, self.results))
         network = {}
         self.servers = [
             close_after_test(Dashboard(config, source, MemoryPeers(config.replica_id, network)))
@@ -196,3 +250,9 @@ class Dashboards:
         ]
         self.port = ports[1]
         self.url = f"https://127.0.0.1:{self.port}"
+
+    def add_evaluation(self, version, auc, **fields):
+        job_id, last_version = len(self.jobs) + 1, self.jobs[-1].last_version
+        result = self.results[job_id] = create_result(job_id, version, auc, **fields)
+        fields = {"evaluated_version": version, "evaluation": summarize_result(result)}
+        self.jobs.append(create_job(last_version, job_id, last_version, state="finished", **fields))

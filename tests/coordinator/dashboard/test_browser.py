@@ -1,18 +1,13 @@
-import shutil
-from contextlib import asynccontextmanager
-
-import pytest
 from msgspec.structs import replace
-from playwright.async_api import async_playwright, expect
+from playwright.async_api import expect
 
 from fedauc.algorithms.comparison import Estimate
 from fedauc.coordinator.dashboard.report import write_report_page
-from fedauc.evaluation.result import EvaluationSummary
 from fedauc.protocol.job_report import BoostingOutcome
 from fedauc.protocol.operator_messages import JobStatus, ManualPromotion, Promotion
+from tests.coordinator.dashboard.browser import open_page, requires_chromium
 from tests.coordinator.dashboard.support import (
     MARKUP,
-    PASSWORD,
     ControlledSource,
     Dashboards,
     create_job,
@@ -21,29 +16,7 @@ from tests.coordinator.dashboard.support import (
 )
 from tests.transport.support import run_in_loop
 
-CHROMIUM = shutil.which("chromium")
-
-pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="chromium is not on PATH")
-expect.set_options(timeout=30_000)
-
-
-@asynccontextmanager
-async def open_page(url):
-    """Fail if the page raises an error, violates its policy or requests anything outside `url`."""
-    async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(executable_path=CHROMIUM)
-        page = await browser.new_page(
-            ignore_https_errors=True, http_credentials={"username": "any", "password": PASSWORD}
-        )
-        errors, urls = [], []
-        page.on("pageerror", lambda error: errors.append(str(error)))
-        page.on("console", lambda message: errors.append(message.text))
-        page.on("request", lambda request: urls.append(request.url))
-        await page.goto(url)
-        yield page
-        await browser.close()
-    assert [error for error in errors if "ERR_CONNECTION" not in error] == []
-    assert all(requested.startswith(url) for requested in urls)
+pytestmark = requires_chromium
 
 
 async def check_content(page, version):
@@ -85,6 +58,7 @@ async def test_live_page_follows_the_job_and_keeps_markup_as_text(tmp_path):
         await page.locator("#settings").scroll_into_view_if_needed()
         dashboards.servers[1].close()
         await expect(page.get_by_text("not updating")).to_be_in_viewport()
+        await expect(page.locator("#stale p")).to_have_text("This replica does not answer.")
         await expect(page.get_by_text("Replica 2 is unreachable")).to_be_in_viewport()
 
 
@@ -309,32 +283,85 @@ async def test_each_model_has_its_own_versions_and_promotion(tmp_path):
             f"{create_summary(13).metrics.auc:.4f}"
         )
         await expect(page.locator("#jobs").get_by_text("version 3 is promoted")).to_have_count(1)
-        for job_id in 1, 2:
-            await expect(page.locator("#alerts")).to_contain_text(f"Job {job_id} is waiting")
+        for name in "Job 1 of model default", "Job 2 of model mule":
+            await expect(page.locator("#alerts")).to_contain_text(f"{name} is waiting")
+        await expect(page.locator("#replicas [data-label='Version']")).to_have_text(
+            ["default: 3mule: 3", "default: 3mule: 3", ""]
+        )
         await page.locator("#models").get_by_role("link", name="job 1").click()
         await expect(page.locator("#tiles")).to_contain_text("version 3 is promoted")
         await expect(page.locator("#tiles")).to_contain_text(f"{create_summary(3).metrics.auc:.4f}")
 
 
 @run_in_loop
-async def test_evaluations_are_plotted_by_day(tmp_path):
-    dashboards = Dashboards(tmp_path)
-    dashboards.jobs[:] = [create_job(10, state="finished")]
-    for hours, auc, drift in [(0, 0.91, None), (24, 0.5, 0.3), (25, 0.8765, 0.125)]:
-        summary = EvaluationSummary(
-            created_at=1e9 + 3600 * hours,
-            auc=auc,
-            recall_at_0_1_percent=0.3,
-            threshold_recall=None,
-            threshold_alert_rate=None,
-            population_stability_index=drift,
+async def test_members_are_named_and_found_by_their_findings(tmp_path):
+    job, path = create_job(4), tmp_path / "report.html"
+    *_, cents, screened = (report := create_report(job)).members
+    members = [
+        replace(cents, status="pending"),
+        replace(screened, name="recovered", status="participated", detail=""),
+    ]
+    write_report_page(path, JobStatus(job), [], [], replace(report, members=members))
+    async with open_page(path.as_uri()) as page:
+        await expect(page.locator("#job-alerts a")).to_have_text(
+            ["data findings: cents", "screening findings: recovered"]
         )
-        fields = {"state": "finished", "evaluated_version": 10, "evaluation": summary}
-        dashboards.jobs.append(create_job(10, len(dashboards.jobs) + 1, 10, **fields))
+        await page.locator("#member-filter").fill("excluded")
+        await expect(page.locator("#members td:first-child")).to_have_text(["recovered"])
+        await expect(page.locator("#members .badge.orange")).to_have_text(
+            ["participated", "excluded in 4 versions"]
+        )
+
+
+@run_in_loop
+async def test_queued_job_leaves_the_page_to_the_running_one(tmp_path):
+    dashboards = Dashboards(tmp_path)
+    dashboards.jobs += [create_job(3), create_job(3, 2, 3, state="queued")]
     async with open_page(dashboards.url) as page:
-        await expect(page.locator("#title")).to_contain_text("Job 1")
-        legend = page.locator("#evaluated-auc .legend")
-        await expect(legend).to_have_text("AUC 0.8765on 2001-09-10, version 10")
-        await expect(page.locator("#evaluated-drift .legend")).to_contain_text("0.1250")
-        await expect(page.locator("#evaluated-alerts")).to_contain_text("No evaluation has")
-        await expect(page.locator("#jobs")).to_contain_text("0.9100version 10 at the members")
+        await expect(page.locator("#title")).to_contain_text("Job 1:")
+        await expect(page.locator("#models [data-label='Queue']")).to_have_text("job 2 queued")
+        await page.locator("#models").get_by_role("link", name="job 2").click()
+        await expect(page.locator("#job-alerts")).to_contain_text("queued behind job 1")
+        await expect(page).to_have_title(f"Job 2: job {MARKUP} (queued) \u2013 fedauc")
+
+
+@run_in_loop
+async def test_model_row_names_a_refusal_and_the_version_of_its_auc(tmp_path):
+    dashboards = Dashboards(tmp_path)
+    dashboards.jobs += [*create_daily_jobs()[:3], create_job(3, 4, model_name="W" * 64)]
+    dashboards.sources[1].promoted_version = 20
+    async with open_page(dashboards.url) as page:
+        await expect(page.locator("#models [data-key='default'] td")).to_have_text(
+            ["default", "12", "30", "20", "job 3 finished", "not promoted", "0.8600version 30", ""]
+        )
+        await page.set_viewport_size({"width": 1280, "height": 800})
+        assert await page.locator("#models").evaluate("e => e.scrollWidth <= e.clientWidth")
+        await page.set_viewport_size({"width": 390, "height": 300})
+        assert await page.locator("#models").evaluate("e => e.scrollHeight <= e.clientHeight")
+
+
+@run_in_loop
+async def test_older_jobs_are_reachable_and_an_unused_default_model_is_hidden(tmp_path):
+    dashboards = Dashboards(tmp_path)
+    fields = {"state": "finished", "model_name": "mule"}
+    dashboards.jobs += [create_job(id_, id_, id_ - 1, **fields) for id_ in range(1, 58)]
+    async with open_page(dashboards.url) as page:
+        await expect(page.locator("#job-pages")).to_contain_text("jobs 8 to 57 of 57")
+        await expect(page.locator("#models td:first-child")).to_have_text(["mule"])
+        await page.get_by_role("link", name="Older jobs").click()
+        await expect(page.locator("#jobs td:first-child")).to_have_text(list("7654321"))
+        await page.locator("#jobs [data-key='1'] a").click()
+        await expect(page.locator("#title")).to_contain_text("Job 1 of")
+        await expect(page.locator("#job-pages")).to_contain_text("jobs 1 to 7 of 57")
+        await page.get_by_role("link", name="Newest jobs").click()
+        await expect(page.locator("#job-pages")).to_contain_text("jobs 8 to 57 of 57")
+
+
+@run_in_loop
+async def test_tap_selects_a_point(tmp_path):
+    job, path = create_job(9), tmp_path / "report.html"
+    versions = list(map(create_summary, range(1, 10)))
+    write_report_page(path, JobStatus(job), versions, [], create_report(job))
+    async with open_page(path.as_uri(), has_touch=True) as page:
+        await page.locator("#auc svg").first.tap(position={"x": 2, "y": 80})
+        await expect(page.locator("#auc .legend")).to_contain_text("at version 1")

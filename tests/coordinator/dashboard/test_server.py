@@ -134,6 +134,18 @@ async def test_metrics_parse_as_prometheus_text(tmp_path):
 
 
 @run_in_loop
+async def test_waiting_evaluation_sets_the_gauges_and_keeps_the_failure_of_a_job(tmp_path):
+    dashboards = Dashboards(tmp_path)
+    dashboards.jobs += [create_job(9, state="failed"), create_job(9, 2, 9, evaluated_version=9)]
+    dashboards.sources[1].role = "leader"
+    assert set((await send_request(dashboards, "/metrics"))[1].splitlines()) >= {
+        "fedauc_job_waiting 1.0",
+        "fedauc_missing_members 1.0",
+        'fedauc_job_state{state="failed"} 1.0',
+    }
+
+
+@run_in_loop
 async def test_renewed_certificate_is_served_without_a_restart(tmp_path):
     dashboards = Dashboards(tmp_path)
     await send_request(dashboards, "/healthz")

@@ -89,6 +89,7 @@ def test_each_model_has_its_own_versions_members_and_files(cluster, tmp_path):
     assert not (members / "member_0000" / "models").exists()
 
     assert "both         default, mule" in cluster.run_command("members").stdout
+    assert "default: 2, mule: 3" in cluster.run_command("status").stdout
 
     output = tmp_path / "mule.safetensors"
     assert cluster.run_command("export", "--model", "mule", "--output", output).returncode == 0

@@ -8,6 +8,8 @@ runs out has gaps that the next views fill.
 import asyncio
 import time
 from collections.abc import Sequence
+from contextlib import suppress
+from functools import lru_cache
 from typing import Protocol
 
 import msgspec
@@ -22,10 +24,12 @@ from fedauc.coordinator.dashboard.view import (
     create_point,
     list_evaluation_points,
     list_promoted_versions,
+    select_current_job,
     select_versions,
 )
 from fedauc.coordinator.peers.connections import Peers
 from fedauc.deployment.config import ReplicaConfig
+from fedauc.evaluation.result import EvaluationResult
 from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.operator_messages import (
@@ -40,6 +44,7 @@ from fedauc.replication.contract.interface import EntryUnavailableError
 from fedauc.timeouts import TIMEOUTS
 
 MAX_CACHED_SUMMARY_COUNT = 3 * MAX_POINT_COUNT
+MAX_CACHED_EVALUATION_COUNT = 16
 READINESS_POLL_SECONDS = 0.02
 
 
@@ -54,6 +59,8 @@ class Source(Protocol):
     def get_job_status(self, job: Job) -> JobStatus: ...
 
     def get_summary(self, model_name: str, version: int) -> VersionSummary: ...
+
+    def read_evaluation(self, job_id: int) -> EvaluationResult: ...
 
     def list_models(self) -> Sequence[ModelSummary]: ...
 
@@ -70,20 +77,19 @@ class Collector:
         self._peer_status = PeerStatus(peers, self.get_local_status)
         self._summaries: dict[tuple[str, int], VersionSummary] = {}
         self._read_lock = asyncio.Lock()
+        self._read_evaluation = lru_cache(MAX_CACHED_EVALUATION_COUNT)(source.read_evaluation)
 
     def get_local_status(self) -> LocalStatus:
         jobs = self._source.list_jobs()
-        job_status = self._source.get_job_status(jobs[-1]) if jobs else None
+
+        def get_job_status(job_id: int | None) -> JobStatus | None:
+            return self._source.get_job_status(jobs[job_id - 1]) if job_id else None
+
         models = [
-            ModelStatus(
-                model,
-                self._source.get_job_status(jobs[id_ - 1])
-                if (id_ := model.newest_job_id)
-                else None,
-            )
+            ModelStatus(model, *map(get_job_status, _list_current_job_ids(model)))
             for model in self._source.list_models()
         ]
-        return LocalStatus(self._source.get_status(), job_status, models)
+        return LocalStatus(self._source.get_status(), get_job_status(len(jobs)), models)
 
     def get_summary(self, model_name: str, version: int) -> VersionSummary:
         if (key := (model_name, version)) not in self._summaries:
@@ -151,8 +157,8 @@ class Collector:
         except (TimeoutError, EntryUnavailableError):
             return None
 
-    async def collect_view(self, requested_job: str | None) -> View:
-        """`requested_job` is a job id as the viewer wrote it. None selects the newest job."""
+    async def collect_view(self, requested_job: str | None, last_listed_job_id: int | None) -> View:
+        """`requested_job` is a job id as the viewer wrote it. None selects the current job."""
         replica_ids = self._replica_ids
         statuses = await asyncio.gather(*map(self._get_replica_status, replica_ids))
         replicas = [
@@ -160,8 +166,9 @@ class Collector:
             for replica_id, status in zip(replica_ids, statuses, strict=True)
         ]
         jobs = list(self._source.list_jobs())
-        candidates = [job for job in jobs[::-1] if requested_job or not job.evaluated_version]
-        job = next((job for job in candidates if requested_job in (None, str(job.job_id))), None)
+        job = current_job = select_current_job(jobs)
+        if requested_job:
+            job = next((job for job in jobs if str(job.job_id) == requested_job), None)
         models = {
             model.name: self._create_model_view(model, jobs, statuses)
             for model in self._source.list_models()
@@ -170,20 +177,31 @@ class Collector:
         view = View(
             generated_at=time.time(),
             replicas=replicas,
-            jobs=jobs[: -MAX_JOB_COUNT - 1 : -1],
+            jobs=jobs[:last_listed_job_id][: -MAX_JOB_COUNT - 1 : -1],
+            job_count=len(jobs),
+            current_job_id=current_job.job_id if current_job else None,
             promoted_version=selected_model.summary.promoted_version,
             promoted_versions=selected_model.promoted_versions,
-            models=list(models.values()),
+            models=[item for item in models.values() if _is_in_use(item.summary)],
         )
         if job is None:
             return msgspec.structs.replace(view, unknown_job=requested_job)
+        view = msgspec.structs.replace(
+            view,
+            status=self._find_job_status(job, statuses),
+            evaluations=list_evaluation_points(
+                [item for item in jobs if item.model_name == job.model_name],
+                self._source.list_manual_promotions(job.model_name),
+                job.job_id,
+            ),
+        )
+        if job.evaluation:
+            with suppress(EntryUnavailableError):
+                view = msgspec.structs.replace(view, evaluation=self._read_evaluation(job.job_id))
+            return view
         versions = await self._read_summaries(job.model_name, select_versions(job))
         return msgspec.structs.replace(
             view,
-            status=_merge_leader_status(job, statuses),
-            evaluations=list_evaluation_points(
-                [item for item in jobs if item.model_name == job.model_name]
-            ),
             newest=versions[-1] if versions else None,
             points=[create_point(summary) for summary in versions],
             report=await self.read_report(job.job_id),
@@ -197,9 +215,21 @@ class Collector:
             self._source.list_manual_promotions(model.name),
             model.promoted_version,
         )
-        job_id = model.newest_job_id
-        status = _merge_leader_status(jobs[job_id - 1], statuses) if job_id else None
-        return ModelView(model, promoted_versions, status)
+        training, evaluation = (
+            self._find_job_status(jobs[job_id - 1], statuses) if job_id else None
+            for job_id in _list_current_job_ids(model)
+        )
+        return ModelView(model, promoted_versions, training, evaluation)
+
+    def _find_job_status(self, job: Job, statuses: Sequence[LocalStatus | None]) -> JobStatus:
+        """Only the leader knows why a running job waits."""
+        leaders = [status for status in statuses if status and status.replica.is_serving]
+        leader = max(leaders, key=lambda status: status.replica.log.term, default=None)
+        for model in leader.models if leader and job.state == "running" else []:
+            for status in model.job, model.running_evaluation:
+                if status and status.job.job_id == job.job_id:
+                    return msgspec.structs.replace(status, job=job)
+        return self._source.get_job_status(job)
 
     async def _get_replica_status(self, replica_id: int) -> LocalStatus | None:
         if replica_id == self._config.replica_id:
@@ -220,10 +250,12 @@ class Collector:
         return summaries[::-1]
 
 
-def _merge_leader_status(job: Job, statuses: Sequence[LocalStatus | None]) -> JobStatus:
-    leaders = [status for status in statuses if status and status.replica.is_serving]
-    leader = max(leaders, key=lambda status: status.replica.log.term, default=None)
-    for status in [leader.job, *(model.job for model in leader.models)] if leader else []:
-        if status and status.job.job_id == job.job_id:
-            return msgspec.structs.replace(status, job=job)
-    return JobStatus(job)
+def _list_current_job_ids(model: ModelSummary) -> tuple[int | None, int | None]:
+    """Return the IDs of the newest training job that has started and of the running evaluation."""
+    is_training = model.running_job_id == model.newest_job_id
+    return model.newest_job_id, None if is_training else model.running_job_id
+
+
+def _is_in_use(model: ModelSummary) -> bool:
+    """The default model exists even if nobody has enrolled in it."""
+    return model.name != DEFAULT_MODEL or bool(model.member_count or model.newest_job_id)

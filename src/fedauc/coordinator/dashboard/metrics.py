@@ -122,15 +122,19 @@ class ModelMetrics:
                 model.has_retrain_failed,
             ),
         ]
-        if job:
+        if current := self.status.running_evaluation or job:
             gauges += [
-                ("job_waiting", "1 if the open round is overdue.", bool(job.waiting_reason)),
+                ("job_waiting", "1 if the open round is overdue.", bool(current.waiting_reason)),
                 (
                     "missing_members",
                     "Members that an overdue round lacks.",
-                    len(job.missing_members),
+                    len(current.missing_members),
                 ),
-                ("declined_members", "Members that declined the job.", len(job.declined_members)),
+                (
+                    "declined_members",
+                    "Members that declined the job.",
+                    len(current.declined_members),
+                ),
             ]
         if job and (promotion := job.job.promotion):
             gauges.append(

@@ -13,7 +13,7 @@ import msgspec
 
 from fedauc.coordinator.dashboard.view import View
 
-SCRIPT_NAMES = ("dom.js", "charts.js", "tables.js", "alerts.js", "page.js")
+SCRIPT_NAMES = ("dom.js", "charts.js", "tables.js", "alerts.js", "evaluations.js", "page.js")
 
 
 def render_page(view: View | None) -> str:

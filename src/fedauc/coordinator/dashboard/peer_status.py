@@ -14,7 +14,8 @@ _REQUEST = b""
 
 class ModelStatus(msgspec.Struct, frozen=True):
     summary: ModelSummary
-    job: JobStatus | None  # Of the model's newest job that has started.
+    job: JobStatus | None  # Of the model's newest training job that has started.
+    running_evaluation: JobStatus | None = None
 
 
 class LocalStatus(msgspec.Struct, frozen=True):

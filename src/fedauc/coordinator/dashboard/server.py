@@ -146,7 +146,10 @@ class Dashboard:
 
     async def _get_view(self, request: web.BaseRequest) -> web.Response:
         requested_job = request.query.get("job", "")[:MAX_JOB_TEXT_LENGTH] or None
-        return _create_json_response(await self._collector.collect_view(requested_job))
+        last_job = request.query.get("last", "")[:MAX_JOB_TEXT_LENGTH]
+        last_job_id = int(last_job) if last_job.isdecimal() else 0
+        view = await self._collector.collect_view(requested_job, last_job_id or None)
+        return _create_json_response(view)
 
     async def _get_status(self, request: web.BaseRequest) -> web.Response:
         return _create_json_response(self._collector.get_local_status())

@@ -1,11 +1,12 @@
 """What the dashboard shows. The live page and the report file render the same `View`."""
 
+from bisect import bisect
 from collections.abc import Sequence
 from itertools import groupby
 
 import msgspec
 
-from fedauc.evaluation.result import EvaluationSummary
+from fedauc.evaluation.result import EvaluationResult, EvaluationSummary
 from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.operator_messages import (
     Job,
@@ -46,20 +47,26 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
 
 class EvaluationPoint(msgspec.Struct, frozen=True):
     day: int  # Since 1970, in UTC.
+    job_id: int
     version: int
+    is_promoted: bool  # Whether `version` was the promoted one when the job was submitted.
+    job_member_count: int
     figures: EvaluationSummary
 
 
 class ModelView(msgspec.Struct, frozen=True):
     summary: ModelSummary
     promoted_versions: list[int]  # In the order of their promotions.
-    job_status: JobStatus | None  # Of its newest job that has started.
+    job_status: JobStatus | None  # Of its newest training job that has started.
+    running_evaluation: JobStatus | None
 
 
 class View(msgspec.Struct, frozen=True, kw_only=True):
     generated_at: float
     replicas: list[ReplicaHealth]
-    jobs: list[Job]  # Newest first.
+    jobs: list[Job]  # One page, newest first.
+    job_count: int = 0  # This and the next are not set in the report of one job.
+    current_job_id: int | None = None
     promoted_version: int | None  # This and the next belong to the selected job's model.
     promoted_versions: list[int]  # In the order of their promotions.
     models: list[ModelView] = []  # Empty in the report of one job.
@@ -70,6 +77,16 @@ class View(msgspec.Struct, frozen=True, kw_only=True):
     newest: VersionSummary | None = None
     points: list[Point] = []  # A sample of its versions, so nothing may be counted from them.
     report: JobReport | None = None  # Covers every version. None until all have been read.
+    evaluation: EvaluationResult | None = None  # Replaces `report` once it is committed.
+
+
+def select_current_job(jobs: Sequence[Job]) -> Job | None:
+    """Return the newest running training job, or else the one that ended last."""
+
+    def get_rank(job: Job) -> tuple[bool, int, int]:
+        return job.state == "running", job.last_index if job.has_ended else 0, job.job_id
+
+    return max((job for job in jobs if not job.evaluated_version), key=get_rank, default=None)
 
 
 def select_versions(job: Job) -> list[int]:
@@ -85,24 +102,40 @@ def list_promoted_versions(
     jobs: Sequence[Job], manual_promotions: Sequence[ManualPromotion], promoted_version: int | None
 ) -> list[int]:
     """The result ends with `promoted_version`, even if the arguments lack its promotion."""
+    versions = [version for _, version in _list_promotions(jobs, manual_promotions)]
+    return [version for version, _ in groupby([*versions, promoted_version]) if version]
+
+
+def _list_promotions(
+    jobs: Sequence[Job], manual_promotions: Sequence[ManualPromotion]
+) -> list[tuple[int, int]]:
+    """Return the log index and the version of each promotion, in the order of the log."""
     events = [(item.log_index, item.version) for item in manual_promotions]
     events += [
         (job.last_index, job.last_version)
         for job in jobs
         if job.promotion and job.promotion.is_promoted
     ]
-    versions = [*(version for _, version in sorted(events)), promoted_version]
-    return [version for version, _ in groupby(versions) if version]
+    return sorted(events)
 
 
-def list_evaluation_points(jobs: Sequence[Job]) -> list[EvaluationPoint]:
-    """Return each day's last evaluation, in the order of the days."""
-    points = {}
-    for job in jobs:
-        if job.evaluation and job.evaluated_version:
+def list_evaluation_points(
+    jobs: Sequence[Job], manual_promotions: Sequence[ManualPromotion], selected_job_id: int
+) -> list[EvaluationPoint]:
+    """Return each day's last evaluation of the promoted version, and its last of another one.
+
+    The selected job has priority over the later ones of its day.
+    """
+    promotions, points = _list_promotions(jobs, manual_promotions), {}
+    for job in sorted(jobs, key=lambda job: job.job_id == selected_job_id):
+        if job.evaluation and (version := job.evaluated_version):
             day = int(job.evaluation.created_at // SECONDS_PER_DAY)
-            points[day] = EvaluationPoint(day, job.evaluated_version, job.evaluation)
-    return [points[day] for day in sorted(points)[-MAX_POINT_COUNT:]]
+            count = bisect(promotions, job.submit_index, key=lambda promotion: promotion[0])
+            is_promoted = count > 0 and promotions[count - 1][1] == version
+            points[day, is_promoted] = EvaluationPoint(
+                day, job.job_id, version, is_promoted, job.member_count, job.evaluation
+            )
+    return [points[key] for key in sorted(points)[-MAX_POINT_COUNT:]]
 
 
 def count_excluded_members(summary: VersionSummary) -> int:

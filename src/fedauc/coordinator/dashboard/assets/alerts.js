@@ -45,7 +45,8 @@ function createPromotionAlerts(job, promotedVersions) {
 function createAttentionLines(members) {
   const namesByReason = {};
   for (const { name, status, screening_findings: findings } of members) {
-    const reason = status === "participated" ? `${findings.length ? "screening" : "data"} findings` : status.replaceAll("_", " ");
+    const reason = ["participated", "pending", "not_counted"].includes(status)
+      ? `${findings.length ? "screening" : "data"} findings` : status.replaceAll("_", " ");
     (namesByReason[reason] ??= []).push(name);
   }
   return Object.entries(namesByReason).map(([reason, names]) =>
@@ -61,22 +62,33 @@ function renderClusterAlerts({ replicas, models }) {
     if (!status) alerts.push(createAlert("red", `Replica ${replicaId} is unreachable`));
     else if (status.log.detail) alerts.push(createAlert("orange", `Replica ${replicaId}`, status.log.detail));
   }
-  for (const { job_status: running } of models) {
+  for (const running of models.map((model) => model.running_evaluation ?? model.job_status)) {
     if (running?.job.state !== "running" || !running.waiting_reason) continue;
     const missing = running.missing_members.length && `Missing: ${formatNames(running.missing_members)}`;
-    alerts.push(createAlert("orange", `Job ${running.job.job_id} is waiting`, running.waiting_reason, missing));
+    alerts.push(createAlert("orange", `${describeJob(running.job, models)} is waiting`, running.waiting_reason, missing));
   }
   setContent("alerts", ...alerts);
 }
 
-function renderJobAlerts({ status, report, points, unknown_job: unknownJob, promoted_versions: promotedVersions }) {
+// An evaluation's page has its own warning. Other pages have those of the model's last day.
+function createEvaluationAlerts({ status, evaluations }) {
+  const job = status?.job;
+  const results = job?.evaluated_version
+    ? [{ job_id: job.job_id, figures: job.evaluation }] : evaluations.filter(({ day }) => day === evaluations.at(-1).day);
+  return results.filter(({ figures }) => figures?.warning).map(({ job_id: jobId, figures }) => createAlert(
+    "red", `Do not trust the evaluation of job ${jobId}`, `It counted ${formatCount(figures.member_count)} members. ${figures.warning}`));
+}
+
+function renderJobAlerts(view) {
+  const { status, report, points, unknown_job: unknownJob, promoted_versions: promotedVersions } = view;
   const alerts = [];
   const job = status?.job;
   if (unknownJob !== null) {
     alerts.push(createAlert("red", `This replica has no job ${unknownJob}`, "Select a job in the table."));
   }
   if (job?.reason) alerts.push(createAlert(STATE_COLORS[job.state], `Job ${job.state}`, job.reason));
-  if (job) alerts.push(...createPromotionAlerts(job, promotedVersions));
+  if (job?.state === "queued" && status.waiting_reason) alerts.push(createAlert("blue", `This job is ${status.waiting_reason}`));
+  if (job) alerts.push(...createPromotionAlerts(job, promotedVersions), ...createEvaluationAlerts(view));
   const tableFindings = report?.table_findings ?? [];
   if (tableFindings.length) {
     const hasFault = tableFindings.some((finding) => finding.is_fault);
@@ -91,9 +103,10 @@ function renderJobAlerts({ status, report, points, unknown_job: unknownJob, prom
   }
   const declines = Object.entries(status?.declined_members ?? {}).map(([name, reason]) => `${name}: ${reason}`);
   if (declines.length) alerts.push(createAlert("orange", "Members that declined the job", ...limitLines(declines)));
-  const members = (report?.members ?? []).filter((member) => member.needs_attention);
+  const allMembers = report || view.evaluation ? listMembers(view) : [];
+  const members = allMembers.filter((member) => member.needs_attention);
   if (members.length) {
-    const title = `Members that need attention: ${formatCount(members.length)} of ${formatCount(report.members.length)}`;
+    const title = `Members that need attention: ${formatCount(members.length)} of ${formatCount(allMembers.length)}`;
     alerts.push(createAlert("orange", title, ...createAttentionLines(members)));
   }
   setContent("job-alerts", ...alerts);

@@ -2,6 +2,7 @@
 
 const CHART = { width: 420, height: 170, left: 44, right: 16, top: 12, bottom: 20 };
 const LABEL = { characterWidth: 7, rowHeight: 14 };
+const DOT_RADIUS = 3;
 
 const pointerOffsets = new Map(); // By chart id, in the units of `CHART`. They outlast a refresh.
 const findMin = (values) => values.reduce((a, b) => Math.min(a, b));
@@ -18,18 +19,20 @@ function computeTicks(low, high, minStep) {
 }
 
 function createScale(low, high, start, end) {
-  return (value) => start + ((value - low) / (high - low || 1)) * (end - start);
+  return (value) => start + (high > low ? (value - low) / (high - low) : 0.5) * (end - start);
 }
 
 // `series` is [{label, color, values}] over `xValues`, and `markers` is [{x, label}]. Values below
-// `minY` are cut off. The legend shows the values at `initialIndex`, or under the pointer.
+// `minY` are cut off, and null values are left out. The legend shows the values at `initialIndex`, or
+// under the pointer. A series may have `notes` for the legend and `dotColors`, both by index.
+// With `isScatter`, it has only hollow dots.
 function renderChart(id, {
   xValues, series, formatX, formatY, formatTick = String, formatXTick = String, markers = [], minStep = 0.001,
   minY = 0, isFilled = false, initialIndex = xValues.length - 1,
 }) {
   const { width, height, left, right, top, bottom } = CHART;
   const baseline = height - bottom;
-  const yTicks = computeTicks(minY, findMax(series.flatMap((item) => item.values)), minStep);
+  const yTicks = computeTicks(minY, findMax(series.flatMap((item) => item.values).filter((value) => value !== null)), minStep);
   const [firstX, lastX] = [xValues[0], xValues.at(-1)];
   const scaleX = createScale(firstX, lastX, left, width - right);
   const scaleY = createScale(yTicks[0], yTicks.at(-1), baseline, top);
@@ -61,11 +64,16 @@ function renderChart(id, {
     addText(x, top - 3 + rowIndex * LABEL.rowHeight, "middle", marker.label);
   }
   // A nested `svg` clips its content.
-  const plot = svg.appendChild(createElement("svg", { width, height: baseline + 1 }));
+  const plot = svg.appendChild(createElement("svg", { width, height: baseline + DOT_RADIUS + 1 }));
   for (const item of series) {
-    const points = item.values.map((value, index) => `${scaleX(xValues[index])},${scaleY(value)}`);
+    const dots = item.values.flatMap((value, index) =>
+      value === null ? [] : [{ cx: scaleX(xValues[index]), cy: scaleY(value), color: item.dotColors?.[index] ?? item.color }]);
+    const points = dots.map(({ cx, cy }) => `${cx},${cy}`);
     const outline = `M${points[0]}L${points.join("L")}`;
-    plot.append(createElement("path", { class: `line ${item.color}`, d: outline }));
+    if (!item.isScatter) plot.append(createElement("path", { class: `line ${item.color}`, d: outline }));
+    for (const { cx, cy, color } of item.dotColors || dots.length === 1 ? dots : []) {
+      plot.append(createElement("circle", { class: `dot ${color}${item.isScatter ? " hollow" : ""}`, cx, cy, r: DOT_RADIUS }));
+    }
     if (isFilled) {
       const area = `${outline}V${baseline}H${left}Z`;
       plot.append(createElement("path", { class: `area ${item.color}`, d: area }));
@@ -83,19 +91,21 @@ function renderChart(id, {
       container.querySelector(".cursor").setAttribute(name, distances ? scaleX(xValues[index]) : -10);
     }
     container.firstChild.replaceChildren(
-      ...series.map((item) => {
-        const value = index === null ? "" : ` ${formatY(item.values[index])}`;
-        return createElement("span", { class: `series ${item.color}` }, item.label + value);
+      ...series.filter((item) => item.values[index] !== null).map((item) => {
+        const value = index === null ? "" : ` ${formatY(item.values[index])}${item.notes?.[index] ?? ""}`;
+        const color = item.dotColors?.[index] ?? item.color;
+        return createElement("span", { class: `series ${color}${item.isScatter ? " hollow" : ""}` }, item.label + value);
       }),
       createElement("span", { class: "muted" }, index === null ? "" : formatX(xValues[index])),
     );
   }
-  container.lastChild.onpointermove = (event) => {
+  container.lastChild.onpointerdown = container.lastChild.onpointermove = (event) => {
     const box = event.currentTarget.getBoundingClientRect();
     pointerOffsets.set(id, ((event.clientX - box.left) / box.width) * width);
     showValues();
   };
-  container.lastChild.onpointerleave = () => {
+  container.lastChild.onpointerleave = (event) => {
+    if (event.pointerType === "touch") return; // A finger leaves whenever it is lifted.
     pointerOffsets.delete(id);
     showValues();
   };

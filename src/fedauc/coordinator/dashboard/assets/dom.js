@@ -2,7 +2,7 @@
 // Builds and updates elements. Children that are strings become text nodes, so they are never markup.
 
 function createElement(tag, attributes = {}, ...children) {
-  const isSvg = ["svg", "line", "path", "text"].includes(tag);
+  const isSvg = ["svg", "line", "path", "circle", "text"].includes(tag);
   const element = isSvg
     ? document.createElementNS("http://www.w3.org/2000/svg", tag)
     : document.createElement(tag);

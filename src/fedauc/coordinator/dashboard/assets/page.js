@@ -1,27 +1,31 @@
 // Renders a `View` (view.py): the embedded one, or else the server's every two seconds.
 
 const POLL_INTERVAL_MS = 2000;
+const REQUEST_TIMEOUT_MS = 15000;
 const AUC_AXIS_RANGE = 0.02;
 
 const embeddedView = JSON.parse(document.getElementById("view").textContent);
 let currentView = null;
 
-function renderTiles({ status, newest, promoted_version: promotedVersion }) {
-  if (!newest) return setContent("tiles");
+function renderTiles(view) {
+  const tiles = view.evaluation ? listEvaluationTiles(view) : view.newest ? listTrainingTiles(view) : [];
+  setContent("tiles", ...tiles.map(([label, value, note]) =>
+    createElement("div", { class: "tile" }, createNote(label), createElement("strong", {}, value), createNote(note))));
+}
+
+function listTrainingTiles({ status, newest, promoted_version: promotedVersion }) {
   const { job } = status;
   const { metrics } = newest;
   const elapsedSeconds = (newest.created_at - job.started_at).toFixed(1);
-  const tiles = [
+  return [
     ["Held-out AUC", metrics.auc.toFixed(4), `partial AUC ${metrics.partial_auc.toFixed(4)}`],
     ["Recall at 0.1% false positives", formatPercent(metrics.recall_at_0_1_percent), `average precision ${metrics.average_precision.toFixed(3)}`],
-    ["Version", String(newest.version), promotedVersion ? `version ${promotedVersion} is promoted` : "no version is promoted"],
+    ["Version", String(newest.version), describePromotedVersion(promotedVersion)],
     ["Rounds", formatCount(newest.version - job.start_version), `of at most ${formatCount(job.round_count)}, in ${elapsedSeconds} s`],
     ["Participants", formatCount(newest.participant_count), `of ${formatCount(newest.member_count)} members`],
     ["Stage", newest.stage, newest.rule_count ? `${formatCount(newest.rule_count)} rules` : "no rules"],
     ["Score pool", formatCount(newest.pool_size), `mean age ${newest.pool_mean_age.toFixed(1)} versions`],
   ];
-  setContent("tiles", ...tiles.map(([label, value, note]) =>
-    createElement("div", { class: "tile" }, createNote(label), createElement("strong", {}, value), createNote(note))));
 }
 
 function renderScoreChart(metrics) {
@@ -101,48 +105,20 @@ function renderCharts({ status, newest, points }) {
   renderScoreChart(newest.metrics);
 }
 
-function renderEvaluations({ evaluations }) {
-  document.getElementById("evaluations").hidden = !evaluations.length;
-  if (!evaluations.length) return;
-  const formatDay = (day) => new Date(day * 86400e3).toISOString().slice(0, 10);
-  const versions = new Map(evaluations.map((point) => [point.day, point.version]));
-  // A chart has the days on which its first field is known.
-  function setChart(id, fields, options) {
-    const points = evaluations.filter((point) => point.figures[fields[0][2]] !== null);
-    if (!points.length) return setContent(id, createNote("No evaluation has this figure yet."));
-    const series = fields
-      .map(([label, color, field]) => ({ label, color, values: points.map((point) => point.figures[field]) }))
-      .filter((item) => !item.values.includes(null));
-    renderChart(id, {
-      xValues: points.map((point) => point.day), series,
-      formatX: (day) => `on ${formatDay(day)}, version ${versions.get(day)}`,
-      formatXTick: (day) => formatDay(day).slice(5), ...options,
-    });
-  }
-  const formatValue = (value) => value.toFixed(4);
-  setChart("evaluated-auc", [["AUC", "blue", "auc"]], {
-    formatY: formatValue, minY: findMin(evaluations.map((point) => point.figures.auc)),
-  });
-  setChart("evaluated-recall", [["at 0.1%:", "blue", "recall_at_0_1_percent"], ["at its threshold:", "green", "threshold_recall"]], {
-    formatY: formatPercent, formatTick: formatRate,
-  });
-  setChart("evaluated-alerts", [["alerts", "orange", "threshold_alert_rate"]], { formatY: formatRate, formatTick: formatRate, minStep: 0.0001 });
-  setChart("evaluated-drift", [["population stability index", "blue", "population_stability_index"]], { formatY: formatValue });
-}
-
 function renderView(view) {
   currentView = view;
   const job = view.status?.job;
-  const model = job && job.model_name !== "default" ? ` of model ${job.model_name}` : "";
-  const title = job ? `Job ${job.job_id}${model}: ${job.name}` : view.unknown_job === null ? "No job yet" : "Unknown job";
+  const title = job ? `${describeJob(job, view.models)}: ${job.name}` : view.unknown_job === null ? "No job yet" : "Unknown job";
   setContent("title", title);
+  document.title = `${title}${job ? ` (${job.state})` : ""} – fedauc`;
   setContent("state", job ? createStateBadge(job.state) : "");
   setContent("updated", `${embeddedView ? "Report of" : "Updated"} ${formatTime(view.generated_at)}`);
-  document.getElementById("newest-link").hidden = view.jobs.find((item) => !item.evaluated_version)?.job_id === job?.job_id;
+  document.getElementById("current-link").hidden = !view.current_job_id || view.current_job_id === job?.job_id;
   for (const element of document.querySelectorAll(".requires-job")) element.hidden = !job;
+  for (const element of document.querySelectorAll(".requires-training")) element.hidden = !job || Boolean(job.evaluated_version);
   for (const render of [
-    renderClusterAlerts, renderJobAlerts, renderTiles, renderCharts, renderEvaluations,
-    renderMembers, renderModels, renderJobs, renderReplicas, renderRoles, renderThresholds, renderLineage,
+    renderClusterAlerts, renderJobAlerts, renderTiles, renderCharts, renderEvaluations, renderEvaluationResult,
+    renderMembers, renderModels, renderJobs, renderJobPages, renderReplicas, renderRoles, renderThresholds, renderLineage,
   ]) render(view);
 }
 
@@ -150,7 +126,8 @@ async function pollView() {
   try {
     // `location.origin` has no user name and password, which `fetch` refuses in a URL.
     const url = new URL(`view${location.search}`, location.origin + location.pathname);
-    const response = await fetch(url, { signal: AbortSignal.timeout(15000) });
+    const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })
+      .catch(() => Promise.reject(new Error("This replica does not answer.")));
     if (!response.ok) throw new Error(await response.text());
     renderView(await response.json());
     setContent("stale");

@@ -4,10 +4,22 @@ const MAX_MEMBER_ROWS = 200;
 const STATE_COLORS = {
   queued: "blue", running: "blue", finished: "green", failed: "red", cancelled: "orange",
   leader: "green", follower: "blue", unreachable: "red",
-  participated: "green", pending: "blue", declined: "red", excluded: "red",
+  participated: "green", counted: "green", pending: "blue", declined: "red", excluded: "red",
 };
 
 const createStateBadge = (state) => createBadge(state.replaceAll("_", " "), STATE_COLORS[state] ?? "orange");
+const describePromotedVersion = (version) => version ? `version ${version} is promoted` : "no version is promoted";
+
+function describeJob(job, models) {
+  return `Job ${job.job_id}${job.model_name !== "default" || models.length > 1 ? ` of model ${job.model_name}` : ""}`;
+}
+
+// Keeps the page's other query parameters.
+function createQuery(name, value) {
+  const parameters = new URLSearchParams(location.search);
+  parameters.set(name, value);
+  return `?${parameters}`;
+}
 
 function describeScreeningFinding(finding) {
   const { first_version: first, last_version: last, version_count: count } = finding;
@@ -15,7 +27,39 @@ function describeScreeningFinding(finding) {
   return `Screening ${finding.action} it in ${versions}: ${finding.reason}`;
 }
 
-function createMemberRow(member) {
+// Returns the members of a training job or an evaluation, each with the fields of a `MemberOutcome`.
+function listMembers({ status, report, evaluation }) {
+  if (evaluation) {
+    return evaluation.members.map((member) => ({
+      ...member, data_findings: [], screening_findings: [],
+      detail: member.detail || (member.status === "missing" ? "did not answer" : ""),
+      needs_attention: member.status !== "counted",
+    }));
+  }
+  const { job } = status;
+  const missingNames = new Set(job.state === "running" && status.waiting_reason ? status.missing_members : []);
+  return report.members.map((member) => {
+    if (missingNames.has(member.name) && ["participated", "pending"].includes(member.status)) {
+      return { ...member, status: "missing", detail: "The open round has no update from it." };
+    }
+    return member.status === "pending" && !["queued", "running"].includes(job.state) ? { ...member, status: "not_counted" } : member;
+  });
+}
+
+// Returns the member's status, and what screening did in only some versions.
+function listOutcomes({ status, screening_findings: findings }) {
+  return [status.replaceAll("_", " "), ...findings.filter(({ action }) => action !== status).map(({ action, version_count: count }) =>
+    `${action} in ${formatCount(count)} ${count === 1 ? "version" : "versions"}`)];
+}
+
+function createOutcomeBadges(member) {
+  const [status, ...actions] = listOutcomes(member);
+  if (!actions.length) return createStateBadge(member.status);
+  const color = STATE_COLORS[member.status] === "red" ? "red" : "orange";
+  return createLines([createBadge(status, color), ...actions.map((action) => createBadge(action, "orange"))]);
+}
+
+function createMemberRow(member, isEvaluation) {
   const findings = [
     !member.screening_findings.some(({ action }) => action === member.status) && member.detail,
     ...member.data_findings.filter(({ text }) => !member.detail.includes(text))
@@ -24,29 +68,27 @@ function createMemberRow(member) {
   ];
   return [
     member.name,
-    createStateBadge(member.status),
+    createOutcomeBadges(member),
     member.row_counts?.map(formatCount).join(" / ") ?? "",
-    member.class_weights.map(formatRate).join(" / "),
-    formatCount(member.update_count),
-    formatDigest(member.data_digest),
+    ...isEvaluation ? [] : [
+      member.class_weights.map(formatRate).join(" / "), formatCount(member.update_count), formatDigest(member.data_digest),
+    ],
     findings.some(Boolean) ? createLines(findings) : "",
   ];
 }
 
-function renderMembers({ report, status }) {
-  if (!report) return setContent("members", createNote("The job's records have not been read yet."));
+function renderMembers(view) {
+  if (!view.report && !view.evaluation) return setContent("members", createNote("The job's records have not been read yet."));
   const filter = document.getElementById("member-filter").value.trim().toLowerCase();
   const getRank = (member) =>
     4 * Boolean(member.detail) + 2 * member.needs_attention + Boolean(member.screening_findings.length);
-  const missingNames = new Set(status.waiting_reason ? status.missing_members : []);
-  const members = report.members
-    .map((member) => missingNames.has(member.name) && ["participated", "pending"].includes(member.status)
-      ? { ...member, status: "missing", detail: "The open round has no update from it." } : member)
-    .filter((member) => `${member.name} ${member.status.replaceAll("_", " ")}`.toLowerCase().includes(filter))
+  const members = listMembers(view)
+    .filter((member) => [member.name, ...listOutcomes(member)].join(" ").toLowerCase().includes(filter))
     .sort((a, b) => getRank(b) - getRank(a));
+  const isEvaluation = Boolean(view.status.job.evaluated_version);
   const table = createTable(
-    ["Member", "Outcome", "Rows, fraud / legitimate", "Weight", "Updates", "Data digest", "Findings"],
-    members.slice(0, MAX_MEMBER_ROWS).map(createMemberRow),
+    ["Member", "Outcome", "Rows, fraud / legitimate", ...isEvaluation ? [] : ["Weight", "Updates", "Data digest"], "Findings"],
+    members.slice(0, MAX_MEMBER_ROWS).map((member) => createMemberRow(member, isEvaluation)),
     "No member matches the filter.",
   );
   const note = `These are the first ${MAX_MEMBER_ROWS} of ${formatCount(members.length)} members. The filter finds the others.`;
@@ -73,30 +115,57 @@ function createPromotionBadge(job, promotedVersions) {
 }
 
 function renderModels({ models }) {
-  document.getElementById("models-section").hidden = models.length < 2;
-  const createJobLink = (id) => createElement("a", { href: `?job=${id}` }, `job ${id}`);
+  document.getElementById("models-section").hidden = !models.length;
+  const createJobLine = (id, ...children) => createElement("span", {},
+    createElement("a", { href: `?job=${id}` }, `job ${id}`), ...children.flatMap((child) => [" ", child]));
   setContent("models", createTable(
-    ["Model", "Members", "Version", "Promoted version", "Newest job", "State", "Held-out AUC", "Queue"],
-    models.map(({ summary, job_status: status }) => [
-      summary.name,
-      formatCount(summary.member_count),
-      summary.version || "none",
-      summary.promoted_version ?? "none",
-      status ? createJobLink(status.job.job_id) : "none",
-      status ? createStateBadge(status.job.state) : "",
-      status?.job.holdout_auc?.toFixed(4) ?? "",
-      summary.queued_job_ids.length ? createLines(summary.queued_job_ids.map(createJobLink)) : "",
-    ]),
+    ["Model", "Members", "Version", "Promoted version", "Last training job", "Its promotion", "Its held-out AUC", "Queue"],
+    models.map(({ summary, promoted_versions: promotedVersions, job_status: status, running_evaluation: evaluation }) => {
+      const job = status?.job;
+      const queue = [
+        evaluation && createJobLine(evaluation.job.job_id, createBadge("running evaluation", "blue")),
+        ...summary.queued_job_ids.map((id) => createJobLine(id, createStateBadge("queued"))),
+      ];
+      const isResultHidden = summary.has_retrain_failed && (!job || job.is_trial || job.state === "running");
+      return [
+        summary.name,
+        formatCount(summary.member_count),
+        summary.version || "none",
+        createLines([summary.promoted_version ?? "none", isResultHidden && createBadge("last retrain failed or was refused", "red")]),
+        job ? createJobLine(job.job_id, createStateBadge(job.state)) : "none",
+        job ? createPromotionBadge(job, promotedVersions) : "",
+        job && job.holdout_auc !== null ? createLines([job.holdout_auc.toFixed(4), createNote(`version ${job.last_version}`)]) : "",
+        queue.some(Boolean) ? createLines(queue) : "",
+      ];
+    }),
+    "",
   ));
+}
+
+// Job IDs count from 1 without gaps.
+function renderJobPages({ jobs, job_count: jobCount }) {
+  if (jobs.length >= jobCount) return setContent("job-pages");
+  const [first, last] = [jobs.at(-1).job_id, jobs[0].job_id];
+  const createPageLink = (text, lastId) => createElement("a", { href: `${createQuery("last", lastId)}#jobs-section` }, text);
+  setContent("job-pages",
+    createNote(`These are jobs ${formatCount(first)} to ${formatCount(last)} of ${formatCount(jobCount)}.`),
+    last < jobCount ? createPageLink("Newest jobs", "") : "",
+    first > 1 ? createPageLink("Older jobs", first - 1) : "");
 }
 
 function renderJobs({ jobs, status, models, promoted_versions: promotedVersions }) {
   const getPromotedVersions = (job) =>
     models.find((model) => model.summary.name === job.model_name)?.promoted_versions ?? promotedVersions;
   const modelColumn = (value) => models.length > 1 ? [value] : [];
-  const selected = status?.job ?? jobs[0];
+  const selected = [status?.job, ...jobs].find((job) => job && !job.evaluated_version);
   function createAuc(job) {
-    if (job.evaluation) return createLines([job.evaluation.auc.toFixed(4), createNote(`version ${job.evaluated_version} at the members`)]);
+    if (job.evaluation) {
+      const members = describeMemberShare(job.evaluation, job.member_count) || "the members";
+      return createLines([
+        job.evaluation.auc.toFixed(4), createNote(`version ${job.evaluated_version} at ${members}`),
+        job.evaluation.warning && createBadge("do not trust", "red"),
+      ]);
+    }
     if (job.holdout_auc === null) return "";
     const digest = job.table_digests.holdout;
     const isSameTable = digest === selected.table_digests.holdout;
@@ -108,7 +177,7 @@ function renderJobs({ jobs, status, models, promoted_versions: promotedVersions 
     jobs.map((job) => [
       job.job_id,
       ...modelColumn(job.model_name),
-      embeddedView ? job.name : createElement("a", { href: `?job=${job.job_id}`, "aria-current": job.job_id === status?.job.job_id }, job.name),
+      embeddedView ? job.name : createElement("a", { href: createQuery("job", job.job_id), "aria-current": job.job_id === status?.job.job_id }, job.name),
       createStateBadge(job.state),
       job.last_version > job.start_version ? `${job.start_version + 1}–${job.last_version}` : "none",
       createAuc(job),
@@ -120,11 +189,16 @@ function renderJobs({ jobs, status, models, promoted_versions: promotedVersions 
   ));
 }
 
+function createReplicaVersions({ version, model_versions: versions }) {
+  if (Object.keys(versions).every((name) => name === "default")) return version;
+  return createLines(Object.entries(versions).map(([name, value]) => `${name}: ${value}`));
+}
+
 function renderReplicas({ replicas }) {
   setContent("replicas", createTable(
     ["Id", "Role", "Term", "Version", "Members", "Workers"],
     replicas.map(({ replica_id: replicaId, status }) => status
-      ? [replicaId, createStateBadge(status.log.role), status.log.term, status.version, status.is_serving ? status.connected_member_count : "", status.worker_pids.length]
+      ? [replicaId, createStateBadge(status.log.role), status.log.term, createReplicaVersions(status), status.is_serving ? status.connected_member_count : "", status.worker_pids.length]
       : [replicaId, createStateBadge("unreachable"), "", "", "", ""]),
   ));
 }
@@ -169,14 +243,20 @@ function listSettings(settings, prefix = "") {
     : [[prefix + key, value === null ? "" : JSON.stringify(value)]]);
 }
 
-function renderLineage({ status, newest, report }) {
+function renderLineage({ status, newest, report, evaluation }) {
   if (!status) return;
   const { job } = status;
+  if (job.evaluated_version) {
+    setContent("lineage", createDefinitionList([
+      ["Evaluated version", job.evaluated_version], ["Weights digest", evaluation?.weights_digest], ["Margin", evaluation?.margin],
+    ]));
+    return setContent("settings", evaluation ? createDefinitionList(listSettings(evaluation.settings)) : createNote("There is no result."));
+  }
   const manualPromotions = (report?.manual_promotions ?? []).map((item) =>
     `Version ${item.version} by ${item.operator}, ${formatTime(item.promoted_at)}`);
   const ignoredColumns = Object.entries(job.ignored_columns).map(([name, reason]) => `${name}: ${reason}`);
   setContent("lineage", createDefinitionList([
-    ["Start", job.parent_version ? `Warm start from version ${job.parent_version}` : "Cold start"],
+    ["Start", job.parent_version ? `Warm start from version ${job.parent_version}` : job.started_at !== null && "Cold start"],
     ["Version digest", newest?.digest],
     ["Held-out table", job.table_digests.holdout],
     ["Reference table", job.table_digests.reference],
