@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from fedauc.algorithms.hyperparameters import BASIS_NETWORK, LARGE_JOB
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.screening.settings import ScreeningSettings
@@ -161,3 +162,32 @@ def test_equally_good_models_rarely_show_a_loss(row_counts):
         )
         loss_count += has_recall_loss(earlier, later, 0.2)
     assert loss_count <= 1
+
+
+@pytest.mark.parametrize("is_strict", [False, True])
+@pytest.mark.parametrize(
+    ("rank_changes", "is_clear"), [([-10], False), ([-25], True), ([-40] * 3, True)]
+)
+def test_strict_validation_rejects_a_loss_that_prevents_the_selection(
+    rank_changes, is_clear, is_strict
+):
+    weights = np.float32([*[ROW_COUNT / 2] * ROW_COUNT, *range(ROW_COUNT)])
+    rows = np.split(np.arange(2 * ROW_COUNT), 2)
+    validator = Validator(ScoreLookup(), rows, weights.copy(), ValidatorState())
+    weights[: len(rank_changes)] += rank_changes
+    assert validator.validate_step(1, weights, False, is_strict) == (not (is_clear and is_strict))
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_only_the_descent_of_a_large_job_is_validated_strictly(monkeypatch, is_large):
+    flags, validate_step = [], Validator.validate_step
+
+    def record_flag(self, version, weights, prefers_newest, is_strict=False):
+        flags.append(is_strict)
+        return validate_step(self, version, weights, prefers_newest, is_strict)
+
+    monkeypatch.setattr(Validator, "validate_step", record_flag)
+    hyperparameters = LARGE_JOB if is_large else BASIS_NETWORK
+    monkeypatch.setattr("fedauc.training.engine.select_hyperparameters", lambda *_: hyperparameters)
+    list(run_rounds(CONSORTIUM, SETTINGS))
+    assert flags == [is_large] * 10 + [False] * 4

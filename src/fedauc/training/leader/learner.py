@@ -236,7 +236,11 @@ class Learner:
             version = self._start_version + round_index + 1
             # Earlier versions lack the slow members' rows, or had too little regularization.
             prefers_newest = has_slow_members or self._l1_factor > 1
-            if validator and not validator.validate_step(version, state.average, prefers_newest):
+            is_descent = not self._is_refinement(round_index)
+            is_strict = is_descent and self._hyperparameters.has_strict_descent
+            if validator and not validator.validate_step(
+                version, state.average, prefers_newest, is_strict
+            ):
                 state, is_rejected = self.optimizer.reject_step(self.optimizer_state), True
             elif validator and is_sweep:
                 validator.restart_selection(version)

@@ -64,14 +64,17 @@ class Validator:
         if not state.baseline_ranks:
             self.record_baseline()
 
-    def validate_step(self, version: int, weights: FloatArray, prefers_newest: bool) -> bool:
+    def validate_step(
+        self, version: int, weights: FloatArray, prefers_newest: bool, is_strict: bool = False
+    ) -> bool:
         """Record `version`. Return False if it must keep its parent's weights instead.
 
         With `prefers_newest`, only a loss of AUC that would reject a step selects an earlier
-        version.
+        version. With `is_strict`, a loss that would prevent the selection rejects the step.
         """
         state, parent, candidate = self.state, self._newest, self._evaluate_weights(weights)
-        if not _is_acceptable(parent.ranks, candidate.ranks) or has_recall_loss(
+        is_acceptable = _is_selectable if is_strict else _is_acceptable
+        if not is_acceptable(parent.ranks, candidate.ranks) or has_recall_loss(
             parent.recalls, candidate.recalls, REJECTED_RECALL_LOSS
         ):
             if state.fallback_weights and not _is_selectable(
