@@ -21,6 +21,7 @@
   have under a quarter of the step rows' share of exactly one class, by five standard errors. None of 8 jobs, with those two, then had such a condition.
 - **Rejected, without a run:** testing in every round. Only a complete round clears a result, so drift between the table and the members could
   block a feature for the whole job.
-- **Cost:** none while all members are present with their rows.
+- **Cost:** none while all members are present with their rows. With a tenth of the members slow, single runs of 40 boosting rounds blocked one to three more features.
+  `card_window` with a fifth of its rows had .9424 and .345, against .9425 and .344. `instant_scams`, whose slow members held 70% of the fraud, had .9248 against .9257, and equal recall.
 - **Tests:** `test_rules_do_not_learn_the_absence_of_a_member`, `test_sums_lack_the_rows_of_a_member_that_is_down_or_depleted`,
   `test_cell_that_members_lack_in_one_class_is_biased_without_a_residual`.

@@ -18,6 +18,9 @@ Next-day AUC of single runs in process, with a window of three days, 100,000 fra
 | One day (`s` is 0.31) | Without lookup weights | .8660 | .8439 | **.8577** | .8600 |
 | | With them | **.8545** | | .8464 | .8477 |
 
+On two new seeds with compromises of ten days and windows of 3, 7 and 30 days, the job without lookup weights then had the higher AUC, by .0009 to .0028 in cold starts, and by
+.0007 to .0037 in warm starts.
+
 - **Failed:** using the rate in full, which lets it explain the bursts, so that the rules learn nothing else about them. A weakened rate beside lookup
   weights only repeats their bursts, so those jobs are unchanged.
 - **Cost:** 0.008 AUC in a large job whose compromises all end within a day, which is still above the job with lookup weights. The step rows
