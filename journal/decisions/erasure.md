@@ -28,3 +28,10 @@ failed `verify`. A job's record also held up to 512 reference rows.
 
 The workload `erasure` runs the log's whole fault budget, with vanishing files and copied backups, and then searches every disk and the archive. Seeds 0 to 299 passed;
 seeds 24 to 299 erased 13,682 entries. A power loss at every disk operation of an erasure, with 8 seeds each, damaged no entry of a single copy.
+
+## Later change
+
+One index was not enough: a later job adds probe rows and scores of an earlier table. The record now also
+[lists those chunks](../bugs/coordinator/erasure-selected-entries-by-time.md). The leader computes the list, so replicas need not derive
+equal ones. With such lists in the workload, 199 of seeds 0 to 199 passed. Seed 89 had completed its erasure, and missed the limit of
+10 s for a commit with 571 uncommitted entries.

@@ -45,7 +45,7 @@ class PrepareGeneration(AuthorityRequest, frozen=True):
 
     parent: Generation | None  # None for a forced generation.
     archive_url: str
-    learner_key_digests: list[str]  # These keys may copy the log, until the next such request.
+    learner_key_digests: list[str]  # These keys may copy the log while the connection lasts.
     # Directories with these keys vote in generation 0 again, as replicas that have lost data.
     rejoining_key_digests: tuple[str, ...] = ()
 
