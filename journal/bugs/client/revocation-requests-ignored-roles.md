@@ -1,0 +1,19 @@
+# Two requests to revoke ignored a role
+
+**Found by.** Two independent model testers.
+
+**Symptoms.** After any revocation of a serial, every analyst's submission failed with `Revoke is refused`. And
+`Cluster.revoke` accepted a replica's serial, which left a voter that its peers refused.
+
+**Cause.** Every directory gets a copy of `revocations.json`, and each submission repeated it. Only the roles of revoked
+names were checked, not those of serials.
+
+**Fix.** Only an operator repeats the serials. `Cluster.revoke` compares its serials with the replicas' certificates in the
+roster and in the handshakes.
+
+**Rejected.** Checking at the leader. A roster repeats the serials of replicas that earlier releases revoked, and a refusal
+would fail each of its submissions after a restore.
+
+**Limit.** An operator without the roster can still revoke the serial of a replica that it cannot reach.
+
+**Tests.** tests/coordinator/api/test_key_requests.py.
