@@ -13,7 +13,8 @@ generation needs: a sync, a path to the peers, and the log on the disk.
 
 **Fix.** Each voter syncs a file on request, before the copying and before the proposal. One that fails counts as absent.
 A voter's copy is its durable index, and counts only while it has a leader. The exception is a voter whose new key the
-peers still refuse: it copies the rest after the record. Every direct call to a replica has the command's timeout.
+peers still refuse: it copies the rest after the record. Every direct call to a replica has the command's timeout, and so
+has the first read of the archive by `--force`, which blocked in the same way.
 
 **Rejected.** Comparing only the durable index, which misses a blocked disk in an idle cluster. Turning the replica with
 the new key into a learner: a wrong guess during an election would take a vote away for good.

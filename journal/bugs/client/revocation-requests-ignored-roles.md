@@ -16,4 +16,5 @@ would fail each of its submissions after a restore.
 
 **Limit.** An operator without the roster can still revoke the serial of a replica that it cannot reach.
 
-**Tests.** tests/coordinator/api/test_key_requests.py.
+**Tests.** tests/coordinator/api/test_key_requests.py. The tester's script for the analyst ran in an adapted copy. Its
+evaluation is now accepted, and then fails as it should, because the members have no new rows. The copy allows exactly that failure.

@@ -40,7 +40,8 @@ class IssuedCertificate(msgspec.Struct):
 
 
 class Roster(msgspec.Struct, kw_only=True):
-    format_version: Literal[1, 2, 3] = 3  # Format 2 adds the role `worker`, and 3 `allowlist`.
+    # Format 2 adds the role `worker`, 3 `allowlist`, and 4 `uncertified_serials`.
+    format_version: Literal[1, 2, 3, 4] = 4
     members: dict[str, Enrollment] = {}
     # Revoked members of named models, so that a new key returns to the same models.
     revoked_members: dict[str, Enrollment] = {}
@@ -117,7 +118,7 @@ def load_roster(operator_directory: Path) -> Roster:
         serials |= {item.identity.serial for item in roster.certificates if item.is_revoked}
         serials |= set(roster.other_revoked_serials or ())
     roster.allowlist = roster.allowlist.add_serials(serials)
-    roster.format_version, roster.other_revoked_serials = 3, msgspec.UNSET
+    roster.format_version, roster.other_revoked_serials = 4, msgspec.UNSET
     return roster
 
 

@@ -1,8 +1,10 @@
 """`fedauc reconfigure` relies only on the archives, replicas and keys that it has checked."""
 
 import asyncio
+import os
 import random
 import shutil
+import subprocess
 from contextlib import suppress
 
 import pytest
@@ -12,7 +14,7 @@ from fedauc.cli.reconfigure import reconfigure_replicas
 from fedauc.client.operator.generation_connection import GenerationConnection
 from fedauc.client.reconfiguration.survey import Survey
 from fedauc.deployment.applicants import Applicant
-from fedauc.deployment.archive_store import ENTRY_DIRECTORY, ArchiveStore
+from fedauc.deployment.archive_store import ENTRY_DIRECTORY, IDENTITY_NAME, ArchiveStore
 from fedauc.deployment.authority_directory import load_authority_config
 from fedauc.deployment.config import ReplicaAddress, load_member_config
 from fedauc.deployment.provisioning import create_deployment, enroll_applicants
@@ -22,7 +24,7 @@ from fedauc.errors import FedaucError
 from fedauc.pki.certificates import CERTIFICATE_FILE, KEY_FILE
 from fedauc.protocol.generation_messages import CheckArchive, GetReport, ReplicaReport
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS
-from tests.coordinator.runbook import open_runbook
+from tests.coordinator.runbook import FEDAUC, open_runbook
 from tests.support import wait_until
 
 
@@ -107,6 +109,23 @@ def test_unanswered_archive_check_ends_at_the_timeout(tmp_path, monkeypatch):
         return task.done() and task.exception() is not None
 
     assert asyncio.run(has_check_ended())
+
+
+def test_forced_change_gives_up_on_a_blocked_archive(tmp_path):
+    create_deployment(tmp_path / "consortium", [ReplicaAddress("127.0.0.1", 1, 2, 3)])
+    os.mkfifo(tmp_path / IDENTITY_NAME)  # Its read blocks, as on a mount without its server.
+    arguments = (
+        "reconfigure",
+        tmp_path / "consortium",
+        "--force",
+        "--timeout=1",
+        "--archive",
+        tmp_path,
+    )
+    result = subprocess.run(
+        [*FEDAUC, *arguments], capture_output=True, text=True, timeout=TIMEOUT_SECONDS
+    )
+    assert "does not respond within 1 s" in result.stderr
 
 
 def test_key_change_finishes_after_the_replica_has_missed_an_entry(tmp_path):

@@ -4,10 +4,14 @@ import asyncio
 import ipaddress
 import socket
 import threading
+from collections.abc import Callable
 from concurrent.futures import Future
-from typing import Any
+from functools import partial
+from typing import Any, TypeVar
 
 import uvloop
+
+Result = TypeVar("Result")
 
 
 class DaemonResolverLoop(uvloop.Loop):
@@ -19,17 +23,22 @@ class DaemonResolverLoop(uvloop.Loop):
     async def getaddrinfo(self, host: Any, port: Any, **options: int) -> Any:
         if _is_ip_address(host):
             return await super().getaddrinfo(host, port, **options)
-        future: Future[Any] = Future()
-        future.set_running_or_notify_cancel()
+        return await run_in_daemon_thread(partial(socket.getaddrinfo, host, port, **options))
 
-        def resolve_name() -> None:
-            try:
-                future.set_result(socket.getaddrinfo(host, port, **options))
-            except Exception as error:
-                future.set_exception(error)
 
-        threading.Thread(target=resolve_name, daemon=True).start()
-        return await asyncio.wrap_future(future)
+async def run_in_daemon_thread(function: Callable[[], Result]) -> Result:
+    """Unlike `asyncio.to_thread`, a call that never returns does not block the process's exit."""
+    future: Future[Result] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return await asyncio.wrap_future(future)
 
 
 def _is_ip_address(host: str) -> bool:

@@ -1,7 +1,9 @@
 """A forced record names only sealed directories, and is signed after the operator saw its base."""
 
 import asyncio
+from functools import partial
 
+from fedauc.client.operator.event_loop import run_in_daemon_thread
 from fedauc.client.operator.key_changes import create_roster_request
 from fedauc.client.reconfiguration.change import Change, format_ids
 from fedauc.deployment.archive_store import ArchiveStore, ArchiveStoreError
@@ -60,9 +62,18 @@ class ForcedChange(Change):
     async def _read_archive(self) -> tuple[str, ArchiveEnd]:
         try:
             store = ArchiveStore(self.archive_url)
-            token = await asyncio.to_thread(store.read_token, self.config.cluster_id)
+            # A mount without its server blocks the first read. A large listing needs no limit.
+            async with asyncio.timeout(self.request.timeout_seconds):
+                token = await run_in_daemon_thread(
+                    partial(store.read_token, self.config.cluster_id)
+                )
             await asyncio.to_thread(store.check_completeness)
             end = await asyncio.to_thread(read_archive_end, store)
+        except TimeoutError:
+            raise GenerationError(
+                f"archive {self.archive_url} does not respond within "
+                f"{self.request.timeout_seconds:g} s"
+            ) from None
         except ArchiveStoreError as error:
             raise GenerationError(
                 f"{error}. If the archive is lost, continue from the replicas with --archive none"
