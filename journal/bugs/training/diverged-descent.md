@@ -1,20 +1,24 @@
 # A large job keeps a diverging step, and ends its descent on it
 
 - **Found by:** a [run on three sites](../../decisions/three-sites.md), whose network oscillated, stopped at round 21, and missed its target.
-- **Symptom:** in process, on `card_window --rows 1200000 --members 30 --seed 21`, four of nine seeds had a descent step that lost 0.004 to 0.009 validation AUC.
+- **Symptom:** in process, on `card_window --rows 1200000 --members 30 --seed 21`, six of eleven seeds had a descent step with a clear loss, of up to 0.009 validation AUC.
 - **Cause:** a step was rejected only beyond 0.002 plus three standard errors, which is about 0.009 there. Once it was adopted, later rejections returned to the diverged
   weights. The fall counted as the descent's plateau, and refinement, with ten times the damping, recovered only a part.
 - **Fix:** in a large job's descent, a step is rejected at the limit of the selection: 0.002, and 1.5 standard errors. Other jobs are unchanged.
 
 The network's test AUC and recall at 0.1%. Seeds 2 and 4 were used to choose the fix, and the seeds that are not listed are identical.
 
-| Seed, of 2 to 10 | Before | **The stricter limit** | Refinement starts from the selected version |
+| Seed, of 2 to 12 | Before | **The stricter limit** | Refinement starts from the selected version |
 |---|---|---|---|
 | 2 | .9301; .246 | .9308; .255 | .9309; .255 |
 | 4 | .9290; .239 | .9315; .258 | |
 | 6 | .9304; .255 | .9315; .262 | |
 | 9 | .9306; .251 | .9318; .265 | |
+| 11 | .9312; .257 | .9316; .254 | |
+| 12 | .9304; .248 | .9313; .263 | |
 | 4, with its boosting stage | .9444; .361 | .9451; .371 | |
+
+Four seeds of `instant_scams --members 50 --seed 21` were identical.
 
 - **Not adopted:** restarting from the selected version, which needs a second mechanism and wastes the rounds between the divergence and the plateau.
 - **Cost:** one rejected round in such a job. A pattern that the held-out table lacks may be learned in smaller steps, which was not measured.
