@@ -78,7 +78,7 @@ Release 0.3.0 took 10.8 s for mixed-1000, with masks of 20 bits that [hid less](
 | 15% | 69-80 | **3,001-3,123** | 2,753 |
 | 19% | 65-73 | 1,987-2,013 | 1,704 |
 
-So the limit of 2 GiB for a tenth of the rows is not shown. The peak is in the first job's reading. I did not find why the second member needs more than the third.
+So the limit of 2 GiB for a tenth of the rows is not shown. The peak is in the first job's reading. I did not find why the second member needs more than the third; [member memory](member-memory.md) has the causes.
 Releasing Arrow's free pages before the encoding removed that step's rise on one busy machine, but **gained nothing here**: the peaks before it were 1,754, 3,045 and 2,011 MiB.
 
 ### The loss of the leader or the helper
