@@ -26,6 +26,12 @@ class UnsupportedFeatureError(FedaucError):
         return f"fedauc {__version__} does not support {self.args[0]}; install a newer release"
 
 
+def encode_instruction(instruction: msgspec.Struct, ignorable_fields: Sequence[str]) -> bytes:
+    """For a struct without a tag, renamed fields or omitted defaults."""
+    fields = msgspec.structs.asdict(instruction)
+    return msgspec.msgpack.encode(fields | {IGNORABLE_FIELDS_KEY: ignorable_fields})
+
+
 def decode_strictly(data: bytes | msgspec.Raw, instruction_type: type[Instruction]) -> Instruction:
     """Raise `UnsupportedFeatureError` unless `instruction_type` covers all of `data`."""
     try:

@@ -65,3 +65,9 @@ def create_merchant_table(merchants, seed=0):
             "label": generator.random(len(merchants)) < np.where(merchants % 10, 0.01, 0.8),
         }
     )
+
+
+def create_prefixed_table(prefix):
+    """Each merchant's name starts with `prefix`."""
+    table = create_merchant_table(np.arange(300))
+    return replace_column(table, "merchant_id", [prefix + str(id_) for id_ in table["merchant_id"]])

@@ -148,6 +148,20 @@ def test_note_of_format_1_is_used_as_far_as_it_is_comparable(bank, models, days,
         bank.count_rows(models["new category"], [2, 1])
 
 
+@pytest.mark.parametrize(("expands_float_ids", "suffix"), [(None, ",0"), (True, "")])
+def test_note_keeps_the_id_spellings_of_its_job(bank, models, days, expands_float_ids, suffix):
+    def write_file(name, suffix, *others):
+        ids = [f"{index}{suffix}" for index in range(len(days[0]))]
+        bank.write_file(name, pa.concat_tables([replace_column(days[0], "id", ids), *others]))
+
+    model = models["id"]
+    spec = msgspec.structs.replace(model.feature_spec, expands_float_ids=expands_float_ids)
+    write_file("a.parquet", ",0")
+    bank.join_job(msgspec.structs.replace(model, feature_spec=spec))
+    write_file("b.parquet", suffix, days[1])
+    assert bank.count_rows(model, [2, 1]) == DAY_COUNTS
+
+
 def test_notes_of_release_0_5_0_are_read(tmp_path, load_files):
     directory = extract_fixture("0.5.0", tmp_path) / "deployment/members/bank_0"
     notes = TrainedRowNotes(directory)

@@ -9,14 +9,16 @@ import msgspec
 import numpy as np
 import pytest
 import zstandard
+from msgspec.structs import replace
 
 from fedauc.data.encoding.rows import MemberRows
+from fedauc.data.features.spec import CategoricalFeature
 from fedauc.masking.codec import UpdateCodec
 from fedauc.member.promoted_model import ModelFile, PromotionFollower
 from fedauc.protocol import member_messages as messages
-from fedauc.protocol.compressed_spec import decompress_spec
+from fedauc.protocol.compressed_spec import compress_spec, decompress_spec
 from fedauc.protocol.features import list_required_features
-from fedauc.protocol.promoted_model import PromotedModel, decode_stored_model
+from fedauc.protocol.promoted_model import PromotedModel, decode_stored_model, encode_stored_model
 from fedauc.protocol.stored_model import StoredModel
 from fedauc.training.contract.increments import join_broadcast
 from fedauc.training.contract.interface import MemberPlan
@@ -115,3 +117,22 @@ def test_promoted_model_with_fields_of_a_newer_release_is_written_once_or_refuse
 def test_no_struct_has_positional_fields(message_type):
     _, components = msgspec.json.schema_components([message_type])
     assert components and not [name for name, item in components.items() if item["type"] == "array"]
+
+
+def test_rules_that_only_match_further_spellings_are_ignorable():
+    model = decode_stored_model(list_messages(PromotedModel)[-1].data)
+    feature = CategoricalFeature("name", ("a",), bucket_count=4)
+    old_spec = replace(model.feature_spec, features=(feature,), split=None)
+    spec = replace(old_spec, features=(replace(feature, key_form="NFKC"),), expands_float_ids=True)
+    old_fields = msgspec.msgpack.decode(messages.encode_message(old_spec))
+    del old_fields["expands_float_ids"]
+    for old, data in [
+        (old_fields, zstandard.decompress(compress_spec(spec))),
+        (
+            msgspec.msgpack.decode(messages.encode_message(model)) | {"feature_spec": old_fields},
+            encode_stored_model(replace(model, feature_spec=spec)),
+        ),
+    ]:
+        fields = msgspec.msgpack.decode(data)
+        ignorable_fields = set(fields.pop(IGNORABLE_FIELDS_KEY))
+        assert set(find_added_fields(old, fields)) == ignorable_fields

@@ -163,7 +163,7 @@ class _RowReader:
                 check_ranges(batch, spec.ranges)
                 inputs, ids = scorer.encoder.encode_batch(batch), np.zeros(len(batch), np.uint64)
                 if spec.id_column:
-                    ids = hash_sampled_ids(batch, spec.id_column)
+                    ids = hash_sampled_ids(batch, spec.id_column, bool(spec.expands_float_ids))
                 has_noted_id, is_ambiguous = self._row_filter.mark_rows(batch, ids, inputs)
                 ambiguous_count += int(is_ambiguous.sum())
                 scores, is_new = scorer.compute_scores(inputs), ~(has_noted_id | is_ambiguous)

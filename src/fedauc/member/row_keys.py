@@ -23,6 +23,7 @@ class RowKey(msgspec.Struct, frozen=True):
     id_column: str | None
     number_columns: tuple[str, ...]
     text_columns: tuple[str, ...]
+    expands_float_ids: bool = False
 
     def list_columns(self) -> list[str]:
         return [*filter(None, [self.id_column]), *self.number_columns, *self.text_columns]
@@ -47,13 +48,14 @@ def create_row_key(spec: FeatureSpec) -> RowKey:
         normalize_column_name(spec.id_column) if spec.id_column else None,
         tuple(sorted(column for column, flag in is_number.items() if flag)),
         tuple(sorted(column for column, flag in is_number.items() if not flag)),
+        bool(spec.expands_float_ids),
     )
 
 
-def hash_sampled_ids(batch: Batch, id_column: str) -> Hashes:
+def hash_sampled_ids(batch: Batch, id_column: str, expands_floats: bool = False) -> Hashes:
     """Return the bits of `hash_ids` that a sample's priorities keep, and 0 without an ID."""
     column = map_column_names(batch)[normalize_column_name(id_column)]
-    return convert_to_hashes(convert_to_keys(hash_ids(batch, column)))
+    return convert_to_hashes(convert_to_keys(hash_ids(batch, column, expands_floats)))
 
 
 def _hash_numbers(batch: Batch, column: str) -> Hashes:

@@ -13,6 +13,7 @@ import logging
 import threading
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from weakref import WeakKeyDictionary
 
@@ -90,7 +91,7 @@ class TrainedRowFilter:
         self.required_columns = [
             name for item in required.row_sets for name in item.key.list_columns()
         ]
-        self._spec, self._id_column, self._rows = spec, create_row_key(spec).id_column, rows
+        self._spec, self._key, self._rows = spec, create_row_key(spec), rows
         self._lacks_value_hashes = bool(spec.id_column and required.row_hashes)
 
     def mark_rows(
@@ -101,17 +102,24 @@ class TrainedRowFilter:
         `id_hashes` and `inputs` are those of the version's spec.
         """
         has_noted_id, is_ambiguous = np.zeros((2, len(batch)), np.bool_)
-        ids_by_column = {None: np.zeros_like(id_hashes), self._id_column: id_hashes}
+
+        @cache
+        def get_ids(column: str | None, expands_floats: bool) -> Hashes:
+            if (column, expands_floats) == (self._key.id_column, self._key.expands_float_ids):
+                return id_hashes
+            if column is None:
+                return np.zeros_like(id_hashes)
+            return hash_sampled_ids(batch, column, expands_floats)
+
         for item in self._rows.row_sets:
-            if (column := item.key.id_column) and column not in ids_by_column:
-                ids_by_column[column] = hash_sampled_ids(batch, column)
-            has_id = ids_by_column[column] != MISSING_ID_HASH
-            has_noted_id |= has_id & _match_hashes(item.id_hashes, ids_by_column[column])
+            ids = get_ids(item.key.id_column, item.key.expands_float_ids)
+            has_id = ids != MISSING_ID_HASH
+            has_noted_id |= has_id & _match_hashes(item.id_hashes, ids)
             if len(rows := np.flatnonzero(~has_id)):
                 hashes = item.key.hash_values(batch.take_rows(rows) if has_id.any() else batch)
                 is_ambiguous[rows] |= _match_hashes(item.value_hashes, hashes)
         if (known := self._rows.row_hashes) and self._spec.id_column:
-            has_noted_id |= _match_hashes(known, id_hashes)
+            has_noted_id |= _match_hashes(known, get_ids(self._key.id_column, False))
             is_ambiguous |= (id_hashes == MISSING_ID_HASH) & self._lacks_value_hashes
         elif known:
             hashes = hash_inputs(np.ascontiguousarray(inputs), self._spec)

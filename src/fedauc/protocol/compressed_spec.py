@@ -5,9 +5,11 @@ import zstandard
 
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.errors import FedaucError
-from fedauc.wire import decode_strictly
+from fedauc.wire import decode_strictly, encode_instruction
 
 MAX_SPEC_BYTES = 32 << 20
+# These only match further spellings, so a release without them still reads the held-out table's.
+IGNORABLE_SPEC_FIELDS = "expands_float_ids", "features.key_form"
 
 
 class InvalidSpecError(FedaucError):
@@ -16,7 +18,8 @@ class InvalidSpecError(FedaucError):
 
 def compress_spec(spec: FeatureSpec) -> bytes:
     """Omits the split, which members do not need and the announcement of a job does not have."""
-    return zstandard.compress(msgspec.msgpack.encode(msgspec.structs.replace(spec, split=None)))
+    spec = msgspec.structs.replace(spec, split=None)
+    return zstandard.compress(encode_instruction(spec, IGNORABLE_SPEC_FIELDS))
 
 
 def decompress_spec(data: bytes) -> FeatureSpec:

@@ -9,9 +9,10 @@ from typing import Annotated
 
 import msgspec
 
+from fedauc.protocol.compressed_spec import IGNORABLE_SPEC_FIELDS
 from fedauc.protocol.message import Message
 from fedauc.protocol.stored_model import StoredModel
-from fedauc.wire import decode_strictly
+from fedauc.wire import decode_strictly, encode_instruction
 
 ModelDigest = Annotated[bytes, msgspec.Meta(max_length=32)]  # Empty if there is no model.
 
@@ -28,7 +29,7 @@ NO_PROMOTION = PromotedModel(0, b"", b"")  # Sent only to a member that has a mo
 
 
 def encode_stored_model(model: StoredModel) -> bytes:
-    return msgspec.msgpack.encode(model)
+    return encode_instruction(model, [f"feature_spec.{name}" for name in IGNORABLE_SPEC_FIELDS])
 
 
 def decode_stored_model(data: bytes) -> StoredModel:

@@ -114,9 +114,12 @@ def test_decimal_zero_has_the_hash_of_zero():
     assert hash_text("0E-10") == hash_text("0")
 
 
-@pytest.mark.parametrize("has_rules", [False, True])
-def test_onnx_equals_predict_for_random_texts(tmp_path, has_rules):
+@pytest.mark.parametrize(
+    ("has_rules", "key_form"), [(False, "NFC"), (True, "NFC"), (True, "NFKC"), (True, "NFKD")]
+)
+def test_onnx_equals_predict_for_random_texts(tmp_path, has_rules, key_form):
     parts = [*"0000123456789--..,,  'eE+ß*\uff15\u2212aê\u0301\u0323\0", "e+", "E7", "e+1", "NA"]
+    parts += "\u2469\u2026\u00bd\u1e9e\u00b4\uff76\uff9e" * (key_form != "NFC")
     generator = random.Random(0)
     cells = ["".join(generator.choices(parts, k=generator.randrange(8))) for _ in range(10_000)]
     cells += ["1.0082099E7", "1e+16", "1e+99", "9" * 300, "x" * 300, "1,000.50", "ß" * 6, "1e-05"]
@@ -127,6 +130,7 @@ def test_onnx_equals_predict_for_random_texts(tmp_path, has_rules):
         NumericFeature("code", (-1e3, 0.0, 1e3, 1e9), (-1.0, 0.0, 1.0, 2.0)),
         has_long_codes=has_rules,
         folds_sharp_s=has_rules,
+        key_form=key_form,
         bucket_count=1024,
     )
     table = pa.table(
@@ -136,16 +140,19 @@ def test_onnx_equals_predict_for_random_texts(tmp_path, has_rules):
     assert_onnx_equals_predict(tmp_path / "model.onnx", model, table)
 
 
-def test_onnx_equals_predict_for_text_in_no_normal_form(tmp_path):
+@pytest.mark.parametrize("key_form", ["NFC", "NFKC", "NFKD"])
+def test_onnx_equals_predict_for_text_in_no_normal_form(tmp_path, key_form):
     characters = [c for c in map(chr, range(sys.maxunicode + 1)) if category(c)[1] not in "sn"]
-    decomposed = {c: parts for c in characters if (parts := normalize("NFD", c)) != c}
+    form = "NFD" if key_form == "NFC" else "NFKD"
+    decomposed = {c: parts for c in characters if (parts := normalize(form, c)) != c}
     marks, generator = [c for c in characters if combining(c)], random.Random(0)
     cells = [*decomposed, *decomposed.values(), *marks]
     for character, parts in decomposed.items():
         parts = [*parts, *generator.choices(marks + marks[:20] * 50, k=generator.randrange(3))]
         cells.append(generator.choice(["", character]) + "".join(parts))
         cells.append(parts[0] + "".join(generator.sample(parts[1:], len(parts) - 1)) + character)
-    model = create_basis_model(FeatureSpec((CategoricalFeature("name", (), bucket_count=4096),)))
+    feature = CategoricalFeature("name", (), bucket_count=4096, key_form=key_form)
+    model = create_basis_model(FeatureSpec((feature,)))
     assert_onnx_equals_predict(tmp_path / "model.onnx", model, pa.table({"name": cells}))
 
 

@@ -17,6 +17,7 @@ from fedauc.data.features.value_matching import (
     HASH_MODULUS,
     MAX_SHARP_S_COUNT,
     POSITION_FACTORS,
+    KeyForm,
     KeyRules,
     hash_character,
 )
@@ -60,7 +61,7 @@ def _group_texts(builder: GraphBuilder, texts: str) -> str:
 
 
 def _hash_group(builder: GraphBuilder, texts: str, rules: KeyRules) -> tuple[str, str]:
-    characters = _CharacterMatrix(builder, texts)
+    characters = _CharacterMatrix(builder, texts, rules.form)
     is_number, number_hashes, codes = characters.read_numbers(rules)
     hashes = builder.add_node("Where", is_number, number_hashes, characters.hash_texts(rules))
     hashes = builder.add_node("Mod", hashes, builder.add_integers(HASH_MODULUS))
@@ -71,13 +72,14 @@ def _hash_group(builder: GraphBuilder, texts: str, rules: KeyRules) -> tuple[str
 class _CharacterMatrix:
     """A value per text is a matrix of one column."""
 
-    def __init__(self, builder: GraphBuilder, texts: str) -> None:
+    def __init__(self, builder: GraphBuilder, texts: str, form: KeyForm) -> None:
         self._builder, self._apply_operator = builder, builder.apply_operator
         self._texts = builder.add_node("Unsqueeze", texts, builder.add_integers([1]))
         options = {"separators": [""], "mark": 0, "mincharnum": 1, "pad_value": " "}
         characters = builder.add_node("Tokenizer", texts, domain=RUNTIME_DOMAIN, **options)
         codes = builder.add_node("MurmurHash3", characters, domain=RUNTIME_DOMAIN, positive=1)
-        codes = self._unfolded_codes = add_normalization(builder, self._cast_to_integers(codes))
+        codes = add_normalization(builder, self._cast_to_integers(codes), form)
+        self._unfolded_codes = codes
         folding = {
             hash_character(source): hash_character(folded)
             for source, folded in spellings.map_folded_characters().items()

@@ -1,6 +1,6 @@
-"""Computes Unicode form NFC in an ONNX graph, by the three steps of Unicode Standard Annex 15.
+"""Computes a Unicode normal form in an ONNX graph, by the three steps of Unicode Standard Annex 15.
 
-Invariant: the result holds the characters of `unicodedata.normalize("NFC", text)`. A matrix has one
+Invariant: the result holds the characters of `normalize_text(text, form)`. A matrix has one
 row of character hashes per text, padded with spaces.
 """
 
@@ -9,49 +9,53 @@ import unicodedata
 from functools import cache
 from typing import NamedTuple
 
-import numpy as np
 from onnx import TensorProto
 
 from fedauc.client.onnx.graph import GraphBuilder
-from fedauc.data.features.value_matching import hash_character
+from fedauc.data.features.value_matching import KeyForm, hash_character, normalize_text
 
 _PAIR_FACTOR = 1 << 30  # Combines two 32-bit character hashes into an int64.
 _CLASS_COUNT = 256  # Of canonical combining classes. A starter has class 0.
+_LENGTH_LIMIT = 32  # Of a character's decomposition. The longest has 18.
 _REMOVED = -1  # In place of a character's hash.
 
 
 class _Tables(NamedTuple):
     """By character hash."""
 
-    decompositions: dict[int, list[int]]
     classes: dict[int, int]
     compositions: dict[int, int]  # By pair.
-    unstable_characters: set[int]  # A text without any is in NFC.
+    unstable_characters: set[int]  # They can change their neighbours.
 
 
-def add_normalization(builder: GraphBuilder, codes: str) -> str:
-    """Most batches are in NFC already, and skip the three steps."""
+def add_normalization(builder: GraphBuilder, codes: str, form: KeyForm) -> str:
+    """Most batches are in `form` already, and skip the three steps."""
 
     def normalize_texts() -> str:
-        characters = _reorder_marks(builder, _decompose_characters(builder, codes))
-        return _compose_characters(builder, characters)
+        characters = _reorder_marks(builder, _decompose_characters(builder, codes, form))
+        return characters if form == "NFKD" else _compose_characters(builder, characters)
 
-    unstable = dict.fromkeys(sorted(_create_tables().unstable_characters), 1)
+    changed = {hash_character(c) for c in _map_decompositions(form) if normalize_text(c, form) != c}
+    unstable = dict.fromkeys(sorted(_create_tables().unstable_characters | changed), 1)
     is_unstable = builder.add_node("ReduceMax", builder.map_integers(codes, unstable, 0))
     condition = builder.add_cast(is_unstable, TensorProto.BOOL)
     return builder.add_branches(condition, normalize_texts, codes, TensorProto.INT64)
 
 
-def _decompose_characters(builder: GraphBuilder, codes: str) -> str:
-    apply, decompositions = builder.apply_operator, _create_tables().decompositions
-    table = np.full((len(decompositions) + 1, max(map(len, decompositions.values()))), _REMOVED)
-    for row, parts in zip(table, decompositions.values(), strict=False):
-        row[: len(parts)] = parts
-    indexes = builder.map_integers(codes, {code: row for row, code in enumerate(decompositions)})
+def _decompose_characters(builder: GraphBuilder, codes: str, form: KeyForm) -> str:
+    """A character's entry holds the start and the length of its decomposition in `table`."""
+    apply, table, entries_by_code = builder.apply_operator, [_REMOVED], {}
+    for character, parts in _map_decompositions(form).items():
+        entries_by_code[hash_character(character)] = len(table) * _LENGTH_LIMIT + len(parts)
+        table += map(hash_character, parts)
+    codes = apply("Unsqueeze", codes, builder.add_integers([2]))
+    entries = builder.map_integers(codes, entries_by_code, 0)
+    lengths = apply("Mod", entries, _LENGTH_LIMIT)
+    offsets = apply("Range", 0, apply("Max", apply("ReduceMax", lengths, keepdims=0), 1), 1)
+    indexes = apply("Add", apply("Div", entries, _LENGTH_LIMIT), offsets)
+    indexes = apply("Where", apply("Less", offsets, lengths), indexes, 0)
+    unchanged = apply("Where", apply("Equal", lengths, 0), codes, _REMOVED)
     characters = apply("Gather", builder.add_integers(table), indexes)
-    # The table's last row is that of a character without a decomposition, which comes first in it.
-    unchanged = apply("Where", apply("Less", indexes, 0), codes, _REMOVED)
-    unchanged = apply("Unsqueeze", unchanged, builder.add_integers([2]))
     characters = builder.add_node("Concat", unchanged, characters, axis=2)
     return _compact_rows(builder, apply("Reshape", characters, builder.add_integers([0, -1])))
 
@@ -121,23 +125,35 @@ def _sort_rows(builder: GraphBuilder, codes: str, keys: str, width: str) -> str:
 
 @cache
 def _create_tables() -> _Tables:
-    tables = _Tables({}, {}, {}, set())
+    tables = _Tables({}, {}, set())
     for character in map(chr, range(sys.maxunicode + 1)):
         if combining_class := unicodedata.combining(character):
             tables.classes[hash_character(character)] = combining_class
         if (parts := unicodedata.normalize("NFD", character)) == character:
             continue
-        code = hash_character(character)
-        if unicodedata.decomposition(character):  # A Hangul syllable composes as it is.
-            tables.decompositions[code] = list(map(hash_character, parts))
         if not unicodedata.is_normalized("NFC", character):
-            tables.unstable_characters.add(code)
             continue
+        code = hash_character(character)
         first, second = _split_composition(character, parts)
         tables.compositions[hash_character(first) * _PAIR_FACTOR + hash_character(second)] = code
         tables.unstable_characters.add(hash_character(second))
     tables.unstable_characters.update(tables.classes)
     return tables
+
+
+@cache
+def _map_decompositions(form: KeyForm) -> dict[str, str]:
+    decompositions = {}
+    for character in map(chr, range(sys.maxunicode + 1)):
+        parts = (
+            normalize_text(character, "NFKD")
+            if form != "NFC"
+            else unicodedata.normalize("NFD", character)
+        )
+        is_hangul = "\uac00" <= character <= "\ud7a3"  # A syllable composes as it is.
+        if parts != character and (form == "NFKD" or not is_hangul):
+            decompositions[character] = parts
+    return decompositions
 
 
 def _split_composition(character: str, parts: str) -> tuple[str, str]:

@@ -227,7 +227,7 @@ def _score_rows(
 
     def hash_batch(batch: Batch, rule: SplitRule) -> Hashes:
         try:
-            return hash_rows(batch, rule, source.column_names)
+            return hash_rows(batch, rule, source.column_names, bool(spec.expands_float_ids))
         except DataError:  # The type cannot hold a key, so these rows count as trained.
             return np.full(len(batch), UNUSED_ROW_HASH, np.uint64)
 
@@ -236,7 +236,8 @@ def _score_rows(
 
     def hash_batch_ids(batch: Batch, column: str) -> Hashes:
         try:
-            return hash_ids(batch, map_column_names(batch)[normalize_column_name(column)])
+            name = map_column_names(batch)[normalize_column_name(column)]
+            return hash_ids(batch, name, expands_floats=True)
         except DataError:  # The type cannot hold an ID, so these rows count by themselves.
             return np.full(len(batch), MISSING_ID_HASH, np.uint64)
 

@@ -27,6 +27,7 @@ from fedauc.protocol.operator_errors import (
     UnavailableError,
 )
 from fedauc.protocol.pages import take_page
+from fedauc.protocol.promoted_model import encode_stored_model
 from fedauc.replication.contract.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.leader.submission import find_request_owner
 from fedauc.rounds.policy.admission import group_key_changes
@@ -218,7 +219,8 @@ class OperatorApi:
             case api.GetModel(version, model_name):
                 newest_version = state.get_model(model_name).version
                 reader = self._coordinator.get_model(model_name).record_reader
-                return reader.read_model(newest_version if version is None else version)
+                stored = reader.read_model(newest_version if version is None else version)
+                return msgspec.Raw(encode_stored_model(stored))
             case api.GetJobReport(job_id):
                 return await self._reports.get_report(job_id)
             case api.GetPromotedVersion():

@@ -1,7 +1,7 @@
 """An ID has one hash, whichever file format and column type hold it.
 
 IDs are compared as text, with their letter case and leading zeros. Stored split rules depend on
-the hash, so it must not change.
+the hash, so a new spelling needs a flag in the spec, as `expands_floats` has.
 """
 
 from uuid import UUID
@@ -18,9 +18,11 @@ from fedauc.data.features.spellings import JAVA_CODE, expand_java_code
 
 MISSING_ID_HASH = 0
 _MISSING_IDS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n", "-", "?")
+# pandas writes `17,0` with a decimal comma, and Arrow `4.02e+10`. `4e10` may be hexadecimal.
+_FLOAT_ID = r"^-?(?:\d+,00?|[1-9](?:[.,]\d+e|(?:[.,]\d+)?[eE]\+)\d\d?)$"
 
 
-def hash_ids(batch: Batch, column: str) -> NDArray[np.uint64]:
+def hash_ids(batch: Batch, column: str, expands_floats: bool = False) -> NDArray[np.uint64]:
     """Return one hash per row, and `MISSING_ID_HASH` for a row without an ID.
 
     `column` must not be in `Selection.number_columns`, which a CSV reader may round to floats.
@@ -28,6 +30,8 @@ def hash_ids(batch: Batch, column: str) -> NDArray[np.uint64]:
     texts = pc.utf8_trim_whitespace(_read_id_texts(batch, column)).fill_null("")
     if pc.match_substring(texts, ".0").true_count:  # pandas writes `17.0` beside an empty cell.
         texts = pc.replace_substring_regex(texts, r"^(-?\d+)\.0+$", r"\1")
+    if expands_floats and batch.is_text(column):
+        texts = _expand_floats(texts)
     cells = texts.cast(pa.binary()).to_numpy(zero_copy_only=False)
     if pc.match_substring(texts, "E").true_count:  # Spark writes a double as `1.0082099E7`.
         rows = np.flatnonzero(pc.match_substring_regex(texts, f"^(?:{JAVA_CODE})$"))
@@ -35,6 +39,14 @@ def hash_ids(batch: Batch, column: str) -> NDArray[np.uint64]:
     hashes = np.fromiter(map(xxh3_64_intdigest, cells), np.uint64, len(cells))
     hashes[np.asarray(pc.is_in(pc.ascii_lower(texts), pa.array(_MISSING_IDS)))] = MISSING_ID_HASH
     return hashes
+
+
+def mark_float_ids(batch: Batch, column: str) -> NDArray[np.bool_]:
+    """Return the rows whose hashes depend on `expands_floats`."""
+    if not batch.is_text(column):
+        return np.zeros(len(batch), np.bool_)
+    texts = pc.utf8_trim_whitespace(_read_id_texts(batch, column)).fill_null("")
+    return np.asarray(pc.not_equal(texts, _expand_floats(texts)))
 
 
 def select_distinct_rows(
@@ -45,6 +57,19 @@ def select_distinct_rows(
     is_selected = id_hashes == MISSING_ID_HASH
     is_selected[order[np.unique(id_hashes[order], return_index=True)[1]]] = True
     return np.flatnonzero(is_selected)
+
+
+def _expand_floats(texts: pa.Array) -> pa.Array:
+    """A text stays unless it is an integer that a float64 holds exactly."""
+    if not (is_float := pc.match_substring_regex(texts, _FLOAT_ID)).true_count:
+        return texts
+    cells = texts.filter(is_float)
+    numbers = pc.replace_substring(cells, ",", ".").cast(pa.float64()).to_numpy()
+    is_exact = (np.abs(numbers) < 2**53) & (numbers == np.round(numbers))
+    integers = pa.array(np.where(is_exact, numbers, 0).astype(np.int64)).cast(pa.string())
+    digits = pc.replace_substring_regex(cells, ",0+$", "")  # It keeps leading zeros, as `017.0`.
+    is_expanded = is_exact & np.asarray(pc.equal(digits, cells))
+    return pc.replace_with_mask(texts, is_float, pc.if_else(is_expanded, integers, digits))
 
 
 def _read_id_texts(batch: Batch, column: str) -> pa.Array:

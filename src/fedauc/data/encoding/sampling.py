@@ -31,12 +31,16 @@ class _Candidates(NamedTuple):
 
 class RowSampler:
     def __init__(
-        self, row_limits: tuple[int, int], seed: int, id_column: str | None = None
+        self,
+        row_limits: tuple[int, int],
+        seed: int,
+        id_column: str | None = None,
+        expands_float_ids: bool = False,
     ) -> None:
         """`row_limits` and all other pairs of counts are (positive, negative)."""
         self.row_counts = (0, 0)  # With every copy of an ID.
         self.sketch_builder = SketchBuilder()  # Stays empty without `id_column`.
-        self._id_column = id_column
+        self._id_column, self._expands_float_ids = id_column, expands_float_ids
         self._row_limits = row_limits
         self._generator = np.random.default_rng(seed)
         self._thresholds = [1.0, 2.0]  # The lowest priority that each class has discarded.
@@ -53,7 +57,7 @@ class RowSampler:
         self.row_counts = (self.row_counts[0] + positive_count, self.row_counts[1] + negative_count)
         keys = self._generator.random(len(batch))
         if self._id_column:
-            hashes = hash_ids(batch, self._id_column)
+            hashes = hash_ids(batch, self._id_column, self._expands_float_ids)
             keys = np.where(hashes == MISSING_ID_HASH, keys, convert_to_keys(hashes))
             self.sketch_builder.add_keys(keys, labels)
         self._retain_candidates(_Candidates(batch, keys + ~labels))

@@ -27,7 +27,7 @@ from fedauc.data.features.spellings import (
     expand_java_code,
 )
 from fedauc.data.features.split import Split, SplitRule
-from fedauc.data.features.value_matching import KeyRules, Value, ValueMatcher
+from fedauc.data.features.value_matching import KeyForm, KeyRules, Value, ValueMatcher
 
 MAX_INPUT_WIDTH = 2048
 MAX_KNOT_COUNT = 256
@@ -108,8 +108,9 @@ class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_de
     # Integers that are codes only by their column's name may be a quantity, so they are both.
     quantity: NumericFeature | None = None
     has_hidden_point_codes: bool = False  # Such as `5.012`, whose point separates no digit groups.
-    has_long_codes: bool = False  # These two are the `KeyRules` of the digests and buckets.
+    has_long_codes: bool = False  # These three are the `KeyRules` of the digests and buckets.
     folds_sharp_s: bool = False
+    key_form: KeyForm = "NFC"
     bucket_count: int = 0
     omits_rare_values: bool = False  # Whether every listed text was frequent when it was added.
 
@@ -156,7 +157,7 @@ class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_de
 @lru_cache(maxsize=256)
 def _create_matcher(feature: CategoricalFeature) -> ValueMatcher:
     values = feature.categories + feature.lookup_values
-    rules = KeyRules(feature.has_long_codes, feature.folds_sharp_s)
+    rules = KeyRules(feature.has_long_codes, feature.folds_sharp_s, feature.key_form)
     if not feature.bucket_count and all(isinstance(value, str) for value in values):
         # A spec of an earlier release may list `1.0082099E7` as a text that is no number.
         rules = KeyRules(all(expand_java_code(str(value)) == value for value in values))
@@ -218,6 +219,8 @@ class FeatureSpec(msgspec.Struct, frozen=True):
     # If True, the network has one weight per lookup position (`algorithms/lookup.py`). Otherwise
     # only the rules read the positions, through the members' counts (`trees/statistics.py`).
     has_lookup_weights: bool = True
+    # Whether `17,0` and `1.7e+1` are the ID 17. Set only if the held-out table has no such ID.
+    expands_float_ids: bool | None = None
 
     def __post_init__(self) -> None:
         if not 1 <= self.input_width <= MAX_INPUT_WIDTH:

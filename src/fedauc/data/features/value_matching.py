@@ -15,7 +15,7 @@ import unicodedata
 from collections.abc import Iterable, Sequence
 from functools import cache, cached_property, lru_cache
 from itertools import compress, repeat
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import mmh3
 import numpy as np
@@ -40,13 +40,15 @@ _SMALL_NUMBER = re.compile(r"-?0\.0000\d+", re.ASCII)
 # A listed text, or a digest: the lowest bits of a rare value's hash, after a leading 1. Only
 # releases 0.3 and 0.4 created digests, and warm starts inherit them.
 Value = str | int
+KeyForm = Literal["NFC", "NFKC", "NFKD"]
 
 
 class KeyRules(NamedTuple):
-    """Both are true unless the feature descends from a release that lacked the rule."""
+    """The flags are true unless the feature descends from a release that lacked the rule."""
 
     expands_java_codes: bool = True
     folds_sharp_s: bool = True
+    form: KeyForm = "NFC"  # With NFC, compatibility forms match only if they have equal lengths.
 
 
 class ValueMatcher:
@@ -77,7 +79,7 @@ class ValueMatcher:
 
     def parse_code(self, text: str) -> float:
         """Return the integer that `text` spells, or NaN."""
-        return parse_code(_compute_hashed_key(text, self.rules))
+        return parse_code(_compute_hashed_key(text, self.rules._replace(form="NFC")))
 
     def find_index(self, value: Value) -> int:
         """Return -1 if `value` matches none of `values`, and has no bucket."""
@@ -163,13 +165,22 @@ def _compute_ascii_terms() -> NDArray[np.int64]:
     return np.outer([*POSITION_FACTORS, 0], codes) % HASH_MODULUS
 
 
+def normalize_text(text: str, form: KeyForm) -> str:
+    text = unicodedata.normalize(form, text)
+    return text if form == "NFC" else text.replace("\u1e9e", "ß")
+
+
+def _fold_form(text: str, form: KeyForm, rules: KeyRules) -> str:
+    text = normalize_text(text, form)
+    return fold_text(text.replace("ß", "ss", MAX_SHARP_S_COUNT) if rules.folds_sharp_s else text)
+
+
 def _compute_hashed_key(text: str, rules: KeyRules) -> str:
     if rules.expands_java_codes:
         text = expand_java_code(text)
-    text = unicodedata.normalize("NFC", text)
-    if rules.folds_sharp_s:
-        text = text.replace("ß", "ss", MAX_SHARP_S_COUNT)
-    key = fold_text(text)
+    key = _fold_form(text, "NFC", rules)
+    if rules.form != "NFC" and not key.isascii():
+        return _fold_form(text, rules.form, rules)  # An ONNX graph reads no number in `½`.
     # `3E-07` is an alphanumeric code, and `3E+07` and `0E-10` are numbers.
     number_key = compute_key(key)
     return number_key if "e-" not in key or number_key == "0" else key

@@ -78,7 +78,9 @@ def count_member_rows(
     """Return the (positive, negative) counts of the rows, or of the distinct IDs."""
     label_values = label_values or LabelValues()
     if id_column:
-        request = ColumnRequest(label, label_values, (), (), id_column=id_column, csv=csv)
+        request = ColumnRequest(
+            label, label_values, (), (), id_column=id_column, csv=csv, expands_float_ids=True
+        )
         return _sample_files(Dataset(source, [label], csv).files, request, (0, 0), 0).row_counts
     parts = _read_source(source, Selection([label]), label, label_values, csv)
     return _count_classes(labels for _, labels in parts)

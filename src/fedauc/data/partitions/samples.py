@@ -70,6 +70,7 @@ class ColumnRequest(msgspec.Struct, frozen=True):
     ranges: Ranges = {}
     csv: CsvSettings = UNDECLARED
     member_rule: SplitRule | None = None
+    expands_float_ids: bool = False
 
     def list_key_columns(self) -> list[str]:
         """Return every column that is read besides `label` and `columns`."""
@@ -135,6 +136,7 @@ class Partition:
                 normalize_column_name(item.label),
                 item.label_values,
                 item.id_column,
+                item.expands_float_ids,
                 item.ranges,
                 item.csv,
                 item.member_rule,
@@ -202,6 +204,7 @@ def create_request(
         *(label, spec.labels, tuple(spec.column_names), tuple(numeric)),
         *(tuple(withheld_columns), spec.id_column, spec.ranges),
         member_rule=spec.member_rule,
+        expands_float_ids=bool(spec.expands_float_ids),
     )
 
 
@@ -227,10 +230,10 @@ def read_partition(
     if not plan.is_limited_by_bytes(row_bytes):  # Exact cells also serve a job with other types.
         rounded_columns.clear()
     max_sizes = plan.compute_sizes((1 << 62, 1 << 62), row_bytes)
-    sampler = RowSampler(max_sizes, seed, request.id_column)
+    sampler = RowSampler(max_sizes, seed, request.id_column, request.expands_float_ids)
     spellings: set[str] = set()
     reader = LabelReader(label, request.label_values)
-    row_filter = rule and ReservedRowFilter(rule, keys)
+    row_filter = rule and ReservedRowFilter(rule, keys, request.expands_float_ids)
     for batch in table.read_batches(replace(selection, columns=early_columns)):
         spellings |= list_label_spellings(batch, label)
         batch, labels = reader.select_rows(batch)

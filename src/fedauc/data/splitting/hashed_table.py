@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
 from fedauc.data.batches.batch import Batch
+from fedauc.data.encoding.row_ids import mark_float_ids
+from fedauc.data.features.spec import normalize_column_name
 from fedauc.data.features.split import SplitRule, mark_reference_rows
 from fedauc.data.splitting.row_hashes import (
     Hashes,
@@ -16,6 +18,7 @@ from fedauc.data.splitting.row_hashes import (
     divide_equal_rows,
     hash_rows,
     hash_split_values,
+    map_column_names,
 )
 from fedauc.data.threads import create_array_executor
 
@@ -48,6 +51,13 @@ class HashedTable:
 
     def hash_ids(self, column: str) -> Hashes:
         return self.hash_keys(SplitRule((), None, 0.0, id_column=column))
+
+    def has_float_ids(self, column: str) -> bool:
+        def mark_rows(batch: Batch) -> Mask:
+            return mark_float_ids(batch, map_column_names(batch)[normalize_column_name(column)])
+
+        with create_array_executor() as executor:
+            return any(mask.any() for mask in executor.map(mark_rows, self.batches))
 
     def hash_values(self, columns: Iterable[str]) -> Hashes:
         return self.hash_keys(SplitRule(tuple(columns), None, 0.0))

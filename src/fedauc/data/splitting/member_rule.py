@@ -37,14 +37,17 @@ def create_member_rule(rule: SplitRule) -> SplitRule:
 class ReservedRowFilter:
     """Removes the reserved rows of one file. A row without a key may be reserved, so it is too."""
 
-    def __init__(self, rule: SplitRule, table_columns: Collection[str]) -> None:
+    def __init__(
+        self, rule: SplitRule, table_columns: Collection[str], expands_float_ids: bool
+    ) -> None:
+        self._expands_float_ids = expands_float_ids
         self._rule, self._table_columns = rule, table_columns
         # By varying a finer fraction, an operator could test for one key through the row counts.
         self._fraction = math.floor(round(100 * rule.reference_fraction, 9)) / 100
         self.has_reserved_rows = self._has_keys = False
 
     def select_rows(self, batch: Batch, labels: Mask) -> tuple[Batch, Mask]:
-        hashes = hash_rows(batch, self._rule, self._table_columns)
+        hashes = hash_rows(batch, self._rule, self._table_columns, self._expands_float_ids)
         has_key = hashes != UNUSED_ROW_HASH
         self._has_keys |= bool(has_key.any())
         self._reject_other_date_order(batch, np.flatnonzero(~has_key))

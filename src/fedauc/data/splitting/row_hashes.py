@@ -30,7 +30,9 @@ Mask = NDArray[np.bool_]
 _TIMESTAMP = re.compile(r"(\d{4}-\d\d-\d\d)[ t]([\d:.]+)(?:z|\+00:?0*)?")
 
 
-def hash_rows(batch: Batch, rule: SplitRule, table_columns: Collection[str]) -> Hashes:
+def hash_rows(
+    batch: Batch, rule: SplitRule, table_columns: Collection[str], expands_float_ids: bool = False
+) -> Hashes:
     """Return one hash per row. Its high half selects the part, and identifies the row's group.
 
     The key is the first that a row has of `split_column`, `id_column` and `columns`. With a
@@ -44,7 +46,8 @@ def hash_rows(batch: Batch, rule: SplitRule, table_columns: Collection[str]) -> 
         hashes = hash_split_values(batch, column, rule.expands_java_codes)
     if (is_missing := hashes == UNUSED_ROW_HASH).any():
         if rule.id_column and not exclude_columns([rule.id_column], table_columns):
-            id_hashes = hash_ids(batch, names[normalize_column_name(rule.id_column)])
+            column = names[normalize_column_name(rule.id_column)]
+            id_hashes = hash_ids(batch, column, expands_float_ids)
             hashes[is_missing] = id_hashes[is_missing]
         elif not exclude_columns(rule.list_columns(), table_columns):
             totals = _hash_constants(batch, rule) + sum_cell_hashes(batch, rule.columns)
