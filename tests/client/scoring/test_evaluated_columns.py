@@ -95,6 +95,14 @@ def test_spellings_of_one_value_have_one_segment(scored, tmp_path, seed):
         assert sorted(counts) == sorted(np.bincount(flags))
 
 
+def test_version_numbers_of_a_column_that_is_no_feature_stay_distinct(scored):
+    cells = ["1.1", "1.10", "2", "2.0", "10082099", "1.0082099E7"]
+    table = set_column(TABLE, "app", np.resize(cells, len(TABLE)))
+    segments = evaluate_model(scored[0], table, all_rows=True, by="app").segments
+    counts = {key: x.fraud_row_count + x.legitimate_row_count for key, x in segments.items()}
+    assert counts == {"1.1": 500, "1.10": 500, "2": 1000, "10082099": 1000}
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_rows_of_one_id_count_once_and_as_fraud(scored, seed):
     model = replace(scored[0], feature_spec=replace(scored[0].feature_spec, id_column=ID_COLUMN))

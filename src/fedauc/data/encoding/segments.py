@@ -20,6 +20,7 @@ from fedauc.data.features.spellings import (
     MISSING_CATEGORY,
     MISSING_SPELLINGS,
     compute_key,
+    expand_java_code,
     fold_text,
 )
 from fedauc.data.features.value_matching import KeyRules, ValueMatcher
@@ -48,6 +49,9 @@ class SegmentMatcher:
                 return MISSING_CATEGORY if key in MISSING_SPELLINGS else key
         if isinstance(listed := self._matcher.find_value(text), str):
             return listed if self._feature else self._matcher.hash_text(listed)
+        has_no_categories = not (self._feature or self._matcher.values)
+        if has_no_categories and "." in compute_key(expand_java_code(text)):
+            return fold_text(text)  # As in `merge_spellings`, version 1.10 is not 1.1.
         is_missing = self._feature and fold_text(text) in MISSING_SPELLINGS
         return MISSING_CATEGORY if is_missing else self._matcher.hash_text(text)
 
