@@ -49,6 +49,22 @@ Members that are rightly screened out and hold a quarter of the fraud rows now w
 | 811 | The same | 44 | 23; 0 |
 | 813, `--repeats 1` | The same | 22 | 12; 0 |
 
+## Rules that lacked evidence
+
+After 0.5.0, testers found rules that passed when they could not be evaluated: [few compared rows](../bugs/client/few-compared-rows.md),
+[an emptied column](../bugs/client/emptied-sparse-column.md), [one wrong day](../bugs/client/one-wrong-day.md),
+[a moderate shift](../bugs/rounds/moderate-majority-finding.md), [a new column](../bugs/training/new-column-with-late-labels.md) and
+[a chain of warm starts](../bugs/rounds/warm-start-chain-drift.md). These runs had all fixes but that of a new *required* column.
+
+| Check, on an unused seed | Result |
+|---|---|
+| `promotion_faults --seed 4902`, 44 jobs | 3 failed. Of 22 harmful models none was promoted, and of 19 harmless ones 5 |
+| `month.run --days 30 --seed 4901`, without incidents | No day was refused, as with 0.5.0 |
+| The members' findings on five presets of 12 to 1,000 members, seed 4931 | No majority. The most frequent finding had 403 of 1,000 members |
+
+A first job's table and a strong periodic column are unchanged. Refusing every first job would stop each documented
+first run. A table of two days whose alert rate triples gives thresholds that would not hold on the next day either.
+
 ## Former expected failures
 
 | Test | Outcome |

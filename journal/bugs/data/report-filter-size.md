@@ -10,5 +10,6 @@
 - **Rejected:** see [trained-row-record.md](../../decisions/trained-row-record.md).
 - **Cost:** each member gets about 1.3 bytes per report row, also beyond 400 members: about 135 kB with the runbook's
   table.
+  A job of 1,000 members without an ID starts about 1.7 s later.
 - **Tests:** `test_member_keeps_no_report_row`, `test_largest_filter_leaves_most_of_a_log_entry_and_of_a_members_spec`,
   `test_shared_table_whose_report_exceeds_the_filter_is_refused`.
