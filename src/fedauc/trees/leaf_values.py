@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from fedauc.algorithms.sampling import compute_inclusion_probabilities, draw_systematic_sample
 from fedauc.algorithms.scores import interpolate_table
 from fedauc.trees.growth_rates import GrowthRates
-from fedauc.trees.nodes import Nodes
+from fedauc.trees.nodes import NO_COLUMN, Nodes
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.splitting import OpenedSums
@@ -35,8 +35,9 @@ def compute_leaf_values(
 ) -> NDArray[np.float64]:
     """A leaf that should become no rule gets 0."""
     end = 2 * len(request.proposed_values)
-    residuals, masses = sums.residuals[:end:2], sums.masses[:end:2].clip(1e-9)
-    noise_variances = sums.noise_variances[: len(masses)]
+    sources, signs = _select_source_leaves(request.leaves, sums.masses[:end:2])
+    residuals, masses = signs * sums.residuals[2 * sources], sums.masses[2 * sources].clip(1e-9)
+    noise_variances = sums.noise_variances[sources]
     complements = (1 - masses / sums.total_mass).clip(0.02, 1)
     variances = request.dispersion * masses * complements + noise_variances
     shrinkages = (1 - LEAF_THRESHOLD**2 * variances / (residuals**2 + 1e-9)).clip(0)
@@ -53,6 +54,23 @@ def compute_leaf_values(
     values, roots = np.zeros(len(masses)), np.sqrt(curvatures)
     values[kept] = rates.joint_rate * np.linalg.solve(matrix, roots * steps) / roots
     return values.clip(-MAX_NEWTON_STEP, MAX_NEWTON_STEP)
+
+
+def _select_source_leaves(
+    leaves: Nodes, masses: NDArray[np.float64]
+) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
+    """Return the index of the leaf whose sums give each leaf's step, and that step's sign.
+
+    The root's larger child mirrors its sibling. Adding one value to both changes no ranking, so no
+    curvature limits that step. An error of 2% in their sums or in the root's totals, which no
+    screen can find, would otherwise shift all scores in every round.
+    """
+    indexes, (columns, masks) = np.arange(len(masses)), leaves.pad_conditions()
+    siblings = indexes ^ 1
+    is_root_child = (columns[:, 1:] == NO_COLUMN).all(axis=1)
+    is_root_child &= (masks[:, 0] == ~masks[siblings, 0]).all(axis=1)
+    is_mirrored = is_root_child & (masses > masses[siblings])
+    return np.where(is_mirrored, siblings, indexes), np.where(is_mirrored, -1, 1)
 
 
 def _estimate_correlations(

@@ -1,0 +1,33 @@
+"""An error in the sums changes the leaves' values only in proportion to its size."""
+
+from itertools import islice, pairwise
+
+import numpy as np
+import pytest
+
+from fedauc.trees.grower import apply_sums
+from testing.boosting import RULE_FEATURES, run_boosting
+from tests.trees.test_grower import ROW_COUNTS, create_scored_rows, draw_classes
+
+RELATIVE_ERROR = 0.02  # Below the step rows' sampling error, so no screen can find it.
+
+
+@pytest.mark.parametrize("target", ["root", "leaves", "random"])
+def test_small_relative_error_of_the_fraud_sums_barely_changes_the_scores(target):
+    (class_rows, class_scores), generator = draw_classes(seed=0), np.random.default_rng(0)
+    rounds = islice(run_boosting(RULE_FEATURES, class_rows, class_scores), 5, 16)
+    for previous, (request, means, growth, _) in pairwise(rounds):
+        root_start, root_end = request.cell_starts[request.segment_starts[:2]]
+        errors = np.zeros(request.length)
+        if target == "root":
+            errors[root_start:root_end] = 1
+        else:
+            errors[:root_start] = 1 if target == "leaves" else generator.choice([-1, 1], root_start)
+        changed = means * [1 + RELATIVE_ERROR * errors, np.ones(request.length)]
+        step_rows = [create_scored_rows(rows, previous.ensemble) for rows in class_rows]
+        scores = []
+        for values in means, changed:
+            increment = apply_sums(previous.growth.state, request, step_rows, values, ROW_COUNTS)[1]
+            is_matched = increment.nodes.match_rows(step_rows[1].bins)
+            scores.append(is_matched @ increment.values)
+        assert abs(scores[1] - scores[0]).mean() < 5 * RELATIVE_ERROR
