@@ -121,6 +121,7 @@ class RoundPlanner(SumPlanner[PreparedRound]):
             generator,
             problem.working_set.coordinates,
             pull_vector,
+            reference.member_gradients if reference else None,
         )
         vectors = quantize_vectors(values, RANDOM_VECTOR_COUNT, generator)
         return PreparedRound(problem, reference, vectors)

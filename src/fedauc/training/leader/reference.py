@@ -9,13 +9,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.objectives import has_tail_loss
 from fedauc.data.encoding.rows import MemberRows, remove_repetitions
 from fedauc.training.contract.broadcast import decode_broadcast
 from fedauc.training.contract.interface import TrainingPlan
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.holdout.candidates import SegmentSizes, create_row_order, list_segment_sizes
 from fedauc.training.holdout.chunks import ClassRows, Part, decode_part, get_chunk_part
-from fedauc.training.member.local import compute_class_gradient
+from fedauc.training.member.hard_negatives import estimate_row_weights
+from fedauc.training.member.local import ClassBatch, compute_class_gradients
 
 SHARD_COUNT = 16
 SHARD_BATCH_ROWS = 256, 512  # Per class and round.
@@ -40,6 +42,9 @@ class ReferenceGradients(NamedTuple):
     shard_gradients: FloatArray  # [SHARD_COUNT, 2, parameter_count]
     class_scores: tuple[FloatArray, FloatArray]
     row_counts: tuple[int, int]  # The distinct rows that were used.
+    # `shard_gradients` with members' clipping, if that differs. They clip a hard negative after
+    # its small weight, so it keeps more of its loss. These have a far larger sampling error.
+    member_gradients: FloatArray | None = None
 
 
 def select_coordinator_chunks(chunks: Iterable[bytes]) -> list[bytes]:
@@ -92,11 +97,14 @@ def create_reference_tasks(
     for class_index, (rows, limit) in enumerate(zip(class_rows, SHARD_BATCH_ROWS, strict=True)):
         order = generator.permutation(len(rows))
         rate = round_rows[class_index] / max(decoded.class_totals[class_index], 1)
+        is_clipped = decoded.sum_noise and decoded.sum_noise.classes[class_index]
+        has_hard_rows = class_index == 1 and has_tail_loss(settings.objective, decoded.tables)
+        hard_rate = rate if is_clipped and has_hard_rows else None
         for shard_index, seed in enumerate(generator.integers(2**63, size=SHARD_COUNT).tolist()):
             batch = rows.take(order[shard_index::SHARD_COUNT][:limit], axis=0)
             batch = np.ascontiguousarray(batch[:, model.used_inputs])
             batch_rate = min(rate, limit / len(batch))
-            batches.append((class_index, shard_index, batch.data, batch_rate, seed))
+            batches.append((class_index, shard_index, batch.data, batch_rate, hard_rate, seed))
     task_count = min(max_task_count, len(batches))
     return [
         msgspec.msgpack.encode((broadcast, batches[index::task_count]))
@@ -109,23 +117,34 @@ def run_reference_task(full_model: Model, task: bytes) -> bytes:
     broadcast, results = decode_broadcast(encoded), []
     model = broadcast.restrict_model(full_model)
     deviations = broadcast.noise.input_deviations
-    for class_index, shard_index, data, rate, seed in batches:
+    for class_index, shard_index, data, rate, hard_rate, seed in batches:
         values = np.frombuffer(data, np.float32).reshape(-1, len(deviations[model.used_inputs]))
-        batch = np.zeros((len(values), len(deviations)), np.float32)
-        batch[:, model.used_inputs] = values
-        scores, gradient = compute_class_gradient(
-            model, broadcast, class_index, batch, rate, np.random.default_rng(seed)
-        )
-        results.append((class_index, shard_index, scores.tobytes(), gradient.tobytes()))
+        rows = np.zeros((len(values), len(deviations)), np.float32)
+        rows[:, model.used_inputs] = values
+        variants = [ClassBatch(class_index, rows, rate)]
+        if hard_rate:
+            row_weights = estimate_row_weights(model, broadcast, rows, hard_rate)
+            variants.append(variants[0]._replace(limit_factors=1 / row_weights))
+        gradients = []
+        for batch in variants:  # With the same noise, and so the same scores.
+            generator = np.random.default_rng(seed)
+            scores, gradient = compute_class_gradients(model, broadcast, [batch], generator)[0]
+            gradients.append(gradient.tobytes())
+        results.append((class_index, shard_index, scores.tobytes(), gradients))
     return msgspec.msgpack.encode(results)
 
 
 def combine_reference_results(results: Iterable[bytes]) -> ReferenceGradients:
     terms = sorted(term for result in results for term in msgspec.msgpack.decode(result))
-    gradients = np.empty((SHARD_COUNT, 2, len(terms[0][-1]) // 4), np.float32)
-    class_scores = [b"", b""]
-    for class_index, shard_index, scores, gradient in terms:
-        gradients[shard_index, class_index] = np.frombuffer(gradient, np.float32)
+    gradients = np.empty((SHARD_COUNT, 2, len(terms[0][-1][0]) // 4), np.float32)
+    class_scores, member_gradients = [b"", b""], None
+    if any(len(variants) > 1 for *_, variants in terms):
+        member_gradients = np.empty_like(gradients)
+    for class_index, shard_index, scores, variants in terms:
+        gradients[shard_index, class_index] = np.frombuffer(variants[0], np.float32)
+        if member_gradients is not None:
+            member_gradients[shard_index, class_index] = np.frombuffer(variants[-1], np.float32)
         class_scores[class_index] += scores
     positive, negative = (np.frombuffer(scores, np.float32) for scores in class_scores)
-    return ReferenceGradients(gradients, (positive, negative), (len(positive), len(negative)))
+    row_counts = len(positive), len(negative)
+    return ReferenceGradients(gradients, (positive, negative), row_counts, member_gradients)

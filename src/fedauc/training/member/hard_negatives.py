@@ -8,6 +8,7 @@ See journal/decisions/tail-loss.md.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray, Model
 from fedauc.algorithms.sampling import compute_inclusion_probabilities, draw_systematic_sample
@@ -35,10 +36,7 @@ class HardNegativeSampler:
         """Return the uniform `batch_indexes`, then the hard rows', and their weights in a mean."""
         row_count, batch_size = len(self._rows), len(batch_indexes)
         if broadcast.round_index >= self._expiry_round_index:
-            scores = model.compute_scores(broadcast.weights, self._rows)
-            self._probabilities = compute_inclusion_probabilities(
-                interpolate_table(broadcast.tables[1], scores), SAMPLE_FRACTION * batch_size
-            )
+            self._probabilities = _compute_probabilities(model, broadcast, self._rows, batch_size)
             self._cumulative_probabilities = self._probabilities.cumsum()
             self._expiry_round_index = broadcast.round_index + MAX_SCORE_AGE
         hard_indexes = draw_systematic_sample(self._cumulative_probabilities, generator)
@@ -46,3 +44,23 @@ class HardNegativeSampler:
         indexes = np.concatenate([batch_indexes, hard_indexes[is_outside_batch]])
         divisors = batch_size + (row_count - batch_size) * self._probabilities[indexes]
         return indexes, (len(indexes) / divisors).astype(np.float32)
+
+
+def estimate_row_weights(
+    model: Model, broadcast: Broadcast, rows: FloatArray, sampling_rate: float
+) -> FloatArray:
+    """Return the weights that `extend_batch` would give a uniform sample of a member's rows.
+
+    `sampling_rate` is the size of that member's uniform batch over its row count.
+    """
+    rate = min(sampling_rate, 1)
+    hard_shares = (1 - rate) * _compute_probabilities(model, broadcast, rows, rate * len(rows))
+    return np.asarray((rate + hard_shares.mean()) / (rate + hard_shares), np.float32)
+
+
+def _compute_probabilities(
+    model: Model, broadcast: Broadcast, rows: FloatArray, batch_size: float
+) -> NDArray[np.float64]:
+    scores = model.compute_scores(broadcast.weights, rows)
+    coefficients = interpolate_table(broadcast.tables[1], scores)
+    return compute_inclusion_probabilities(coefficients, SAMPLE_FRACTION * batch_size)

@@ -42,7 +42,8 @@ class ClassBatch(NamedTuple):
     # The round's rows of the class over the consortium's. Above 2, each row is used several times,
     # because the noise is strongest where rows are few.
     sampling_rate: float
-    row_weights: FloatArray | None = None  # They multiply the rows' losses.
+    row_weights: FloatArray | None = None  # They multiply the rows' losses before clipping.
+    limit_factors: FloatArray | float = 1.0  # They multiply the rows' norm limits.
 
 
 class MemberTrainer:
@@ -177,12 +178,12 @@ def compute_class_gradients(
 
 
 def _create_loss_batch(model: Model, broadcast: Broadcast, batch: ClassBatch) -> LossBatch:
-    class_index, rows, sampling_rate, row_weights = batch
+    class_index, rows, sampling_rate, row_weights, limit_factors = batch
     table, limits, shares = broadcast.compute_class_table(class_index), None, None
     if (sum_noise := broadcast.sum_noise) and (class_index == 1 or sum_noise.classes[0]):
         norms = sum_noise.metric.compute_row_norms(model, broadcast.weights, rows)
         if max_norm := sum_noise.compute_max_norm(class_index):
-            limits = max_norm / norms
+            limits = max_norm * limit_factors / norms
         if class_index == 1:
             shares = sum_noise.compute_legitimate_shares(broadcast.tables, norms)
     if (repeat_count := min(int(sampling_rate), MAX_REPEAT_COUNTS[class_index])) > 1:
