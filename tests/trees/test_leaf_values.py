@@ -16,7 +16,7 @@ RELATIVE_ERROR = 0.02  # Below the step rows' sampling error, so no screen can f
 def test_small_relative_error_of_the_fraud_sums_barely_changes_the_scores(target):
     (class_rows, class_scores), generator = draw_classes(seed=0), np.random.default_rng(0)
     rounds = islice(run_boosting(RULE_FEATURES, class_rows, class_scores), 5, 16)
-    for previous, (request, means, growth, _) in pairwise(rounds):
+    for previous, (request, means, *_) in pairwise(rounds):
         root_start, root_end = request.cell_starts[request.segment_starts[:2]]
         errors = np.zeros(request.length)
         if target == "root":

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from fedauc.algorithms.sampling import compute_inclusion_probabilities, draw_systematic_sample
 from fedauc.algorithms.scores import interpolate_table
 from fedauc.trees.growth_rates import GrowthRates
-from fedauc.trees.nodes import NO_COLUMN, Nodes
+from fedauc.trees.nodes import Nodes
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.splitting import OpenedSums
@@ -23,6 +23,7 @@ from fedauc.trees.splitting import OpenedSums
 MAX_NEWTON_STEP = 2.0
 LEAF_THRESHOLD = 1.0  # In standard deviations. A leaf with a smaller residual becomes no rule.
 MASS_THRESHOLD = 2.0  # In standard deviations of a residual's noise.
+MAX_PAIR_SHARE = 0.8  # Of the total mass, for two siblings that each use their own sums.
 CORRELATION_ROW_COUNT = 1500  # Per class.
 
 
@@ -35,7 +36,7 @@ def compute_leaf_values(
 ) -> NDArray[np.float64]:
     """A leaf that should become no rule gets 0."""
     end = 2 * len(request.proposed_values)
-    sources, signs = _select_source_leaves(request.leaves, sums.masses[:end:2])
+    sources, signs = _select_source_leaves(sums.masses[:end:2], sums.total_mass)
     residuals, masses = signs * sums.residuals[2 * sources], sums.masses[2 * sources].clip(1e-9)
     noise_variances = sums.noise_variances[sources]
     complements = (1 - masses / sums.total_mass).clip(0.02, 1)
@@ -57,19 +58,18 @@ def compute_leaf_values(
 
 
 def _select_source_leaves(
-    leaves: Nodes, masses: NDArray[np.float64]
+    masses: NDArray[np.float64], total_mass: float
 ) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
     """Return the index of the leaf whose sums give each leaf's step, and that step's sign.
 
-    The root's larger child mirrors its sibling. Adding one value to both changes no ranking, so no
-    curvature limits that step. An error of 2% in their sums or in the root's totals, which no
-    screen can find, would otherwise shift all scores in every round.
+    If two siblings have nearly all the mass, the larger mirrors the smaller. Adding one value to
+    both changes no ranking, so no curvature limits that step. An error of 2% in their sums or in
+    the root's totals, which no screen can find, would otherwise shift all scores in every round.
     """
-    indexes, (columns, masks) = np.arange(len(masses)), leaves.pad_conditions()
+    indexes = np.arange(len(masses))
     siblings = indexes ^ 1
-    is_root_child = (columns[:, 1:] == NO_COLUMN).all(axis=1)
-    is_root_child &= (masks[:, 0] == ~masks[siblings, 0]).all(axis=1)
-    is_mirrored = is_root_child & (masses > masses[siblings])
+    is_mirrored = masses + masses[siblings] > MAX_PAIR_SHARE * total_mass
+    is_mirrored &= masses > masses[siblings]
     return np.where(is_mirrored, siblings, indexes), np.where(is_mirrored, -1, 1)
 
 

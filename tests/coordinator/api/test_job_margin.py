@@ -66,6 +66,12 @@ def test_no_margin_is_stated_for_an_unmeasured_setting(get_margin_text, settings
     assert cause in text
 
 
+@pytest.mark.parametrize("row_count", [250, 1000, 5000])
+def test_every_stated_margin_names_what_it_does_not_cover(get_margin_text, row_count):
+    text = get_margin_text({}, row_count)
+    assert all(item in text for item in ("not proven", "exceed", "backdoor", "three quarters"))
+
+
 def test_no_margin_is_stated_without_ceilings(get_margin_text):
     assert "1 of the 6 members" in get_margin_text({}, row_ceilings=[None] + [(50, 200)] * 5)
 

@@ -1,5 +1,6 @@
-"""The reference gradient is what an honest member with the step rows would send."""
+"""A sum's bias is judged by what an honest member with the step rows would send."""
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -7,6 +8,8 @@ from msgspec.structs import replace
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.objectives import has_tail_loss
 from fedauc.data.encoding.rows import MemberRows
+from fedauc.screening.interface import MAX_BIAS_Z_SCORE
+from fedauc.screening.leader import ScreeningState
 from fedauc.training.contract.broadcast import decode_broadcast, encode_broadcast
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.leader.reference import (
@@ -14,6 +17,7 @@ from fedauc.training.leader.reference import (
     create_reference_tasks,
     run_reference_task,
 )
+from fedauc.training.leader.trainer import decode_trainer_state
 from fedauc.training.member.local import create_local_trainer
 from testing.boosted_jobs import (
     LOOKUP_INPUTS,
@@ -62,3 +66,18 @@ def test_reference_clips_hard_negatives_as_members_do(consortium, broadcast, bat
     (mass_index,) = broadcast.sum_noise.mass_indexes
     mass = reference.member_gradients[:, 1, mass_index].mean()
     assert mass == pytest.approx(gradient[mass_index], rel=0.03)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_tail_loss_does_not_make_an_honest_sum_look_biased(seed):
+    consortium = create_rule_consortium([(10_000, 30_000)] * 3 + [(0, 30_000)])
+    rows = draw_rule_rows(4000, True, 0), draw_rule_rows(40_000, False, 0)
+    consortium.holdout_features = np.vstack(rows)
+    consortium.holdout_labels = np.arange(44_000) < 4000
+    settings, z_scores = replace(SETTINGS, negative_batch_rows=12_000, seed=seed), []
+    for result in run_rounds(consortium, settings, evaluation_interval=1000):
+        data = decode_trainer_state(result.snapshot.state).planner.screening
+        if has_tail_loss(settings.objective, decode_broadcast(result.snapshot.broadcast).tables):
+            z_scores.append(msgspec.msgpack.decode(data, type=ScreeningState).bias_z_score)
+    assert max(z_scores[1:]) < MAX_BIAS_Z_SCORE
+    assert min(result.snapshot.multipliers) == 16

@@ -15,6 +15,13 @@ from fedauc.training.leader.term_selection import get_wide_network
 MIN_BATCH_ROW_COUNT = 24_000
 # The margins were measured only with the defaults of these settings.
 FIXED_SETTINGS = "learning_rate", "regularization", "min_sum_rows", "max_score_age", "pool_capacity"
+# These follow docs/design/threat-model.md and docs/reference/known-issues.md.
+MARGIN_LIMITS = (
+    "These figures are measured with simulated attacks, and not proven. Known attacks by members "
+    "with up to 30% of a class exceed the published margin relative to an all-honest job. No "
+    "margin covers a backdoor that keeps the AUC, or a job in which three quarters of the members "
+    "use inputs that the reference rows lack."
+)
 
 
 def describe_margin(job: JobDescription, reference_fraud_row_count: int) -> str:
@@ -30,7 +37,7 @@ def describe_margin(job: JobDescription, reference_fraud_row_count: int) -> str:
             f"{prefix}, the margin against 5% hostile members is {margin.large_set} AUC, relative "
             "to a job without those members. If they hold at most a tenth of each class, it is "
             f"{margin.small_set} AUC and {margin.recall_share:.0%} of the recall at 0.1% false "
-            "positives, relative to an all-honest job."
+            f"positives, relative to an all-honest job. {MARGIN_LIMITS}"
         )
     min_row_count = (WORKING_SET_MARGINS if is_wide else MARGINS)[-1].min_row_count
     return (
