@@ -7,6 +7,9 @@ from fedauc.screening.findings import EVIDENCE_KEY
 from fedauc.screening.histograms import INHERITED_KEY, screen_histograms
 from fedauc.screening.interface import CELLS, VECTOR_COUNT
 from fedauc.screening.messages import UPDATE_DTYPE, ScreeningRequest, StepSummary
+from testing.boosted_jobs import create_rule_consortium, create_settings
+from testing.hostile_members import create_hostile_factory
+from testing.in_process import run_rounds
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step rows cannot confirm a cell")
@@ -23,3 +26,17 @@ def test_member_keeps_half_of_its_weight_if_the_step_rows_have_its_unusual_cells
         reply = screen_histograms(request, products)
         penalties = reply.penalties
     assert reply.multipliers[0] >= 8
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the step rows' sampling error hides a weak offset"
+)
+def test_large_set_that_cancels_part_of_the_signal_loses_most_of_its_weight():
+    consortium = create_rule_consortium([(6000, 9000)] * 2 + [(750, 1100)] * 38)
+    create_trainer = create_hostile_factory(consortium, (0, 1), ["ipm_offset@1"], 6)
+    settings = create_settings(rounds=18, boosting_rounds=12)
+    results = run_rounds(
+        consortium, settings, create_trainer=create_trainer, evaluation_interval=99
+    )
+    multipliers = [list(result.snapshot.multipliers[:2]) for result in results]
+    assert np.mean(multipliers[-6:]) < 16 / 2

@@ -23,7 +23,10 @@ from fedauc.trees.splitting import OpenedSums
 MAX_NEWTON_STEP = 2.0
 LEAF_THRESHOLD = 1.0  # In standard deviations. A leaf with a smaller residual becomes no rule.
 MASS_THRESHOLD = 2.0  # In standard deviations of a residual's noise.
-MAX_PAIR_SHARE = 0.8  # Of the total mass, for two siblings that each use their own sums.
+# Of the share of the mass outside a leaf. A leaf with nearly all rows has almost no curvature. An
+# error of 2% in its sums or in the root's totals, which no screen can find, would then shift all
+# scores in every round. Its sibling still gets the split's step.
+MIN_COMPLEMENT = 0.4
 CORRELATION_ROW_COUNT = 1500  # Per class.
 
 
@@ -36,10 +39,9 @@ def compute_leaf_values(
 ) -> NDArray[np.float64]:
     """A leaf that should become no rule gets 0."""
     end = 2 * len(request.proposed_values)
-    sources, signs = _select_source_leaves(sums.masses[:end:2], sums.total_mass)
-    residuals, masses = signs * sums.residuals[2 * sources], sums.masses[2 * sources].clip(1e-9)
-    noise_variances = sums.noise_variances[sources]
-    complements = (1 - masses / sums.total_mass).clip(0.02, 1)
+    residuals, masses = sums.residuals[:end:2], sums.masses[:end:2].clip(1e-9)
+    noise_variances = sums.noise_variances[: len(masses)]
+    complements = (1 - masses / sums.total_mass).clip(MIN_COMPLEMENT, 1)
     variances = request.dispersion * masses * complements + noise_variances
     shrinkages = (1 - LEAF_THRESHOLD**2 * variances / (residuals**2 + 1e-9)).clip(0)
     # A mass that the noise could have produced is no evidence of any row.
@@ -55,22 +57,6 @@ def compute_leaf_values(
     values, roots = np.zeros(len(masses)), np.sqrt(curvatures)
     values[kept] = rates.joint_rate * np.linalg.solve(matrix, roots * steps) / roots
     return values.clip(-MAX_NEWTON_STEP, MAX_NEWTON_STEP)
-
-
-def _select_source_leaves(
-    masses: NDArray[np.float64], total_mass: float
-) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
-    """Return the index of the leaf whose sums give each leaf's step, and that step's sign.
-
-    If two siblings have nearly all the mass, the larger mirrors the smaller. Adding one value to
-    both changes no ranking, so no curvature limits that step. An error of 2% in their sums or in
-    the root's totals, which no screen can find, would otherwise shift all scores in every round.
-    """
-    indexes = np.arange(len(masses))
-    siblings = indexes ^ 1
-    is_mirrored = masses + masses[siblings] > MAX_PAIR_SHARE * total_mass
-    is_mirrored &= masses > masses[siblings]
-    return np.where(is_mirrored, siblings, indexes), np.where(is_mirrored, -1, 1)
 
 
 def _estimate_correlations(

@@ -124,7 +124,7 @@ def run_reference_task(full_model: Model, task: bytes) -> bytes:
         variants = [ClassBatch(class_index, rows, rate)]
         if hard_rate:
             row_weights = estimate_row_weights(model, broadcast, rows, hard_rate)
-            variants.append(variants[0]._replace(limit_factors=1 / row_weights))
+            variants.append(variants[0]._replace(limit_factors=np.reciprocal(row_weights)))
         gradients = []
         for batch in variants:  # With the same noise, and so the same scores.
             generator = np.random.default_rng(seed)
