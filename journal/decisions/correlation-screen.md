@@ -1,6 +1,44 @@
 # Testing each member against the sum's difference from the step rows
 
-**Problem.** Five of 100 members removed the boosting stage's whole gain with noise, where the report stated a margin of .009. The limits on norms allow each member three times
-a typical difference, and a coalition's offsets add up, whereas honest differences cancel. The alignment screen ignored the leaves and large members, and took many rounds.
+**Problem.** Five of 100 members [removed the boosting stage's whole gain](../bugs/screening/noise-in-the-boosting-stage.md) with noise. The limits on norms allow each member three times
+a typical difference. A coalition's offsets add up, whereas honest differences cancel.
 
-**Decision.** `screening/correlation.py` tests each member's contribution against the sum's difference from the step rows. It runs in the round itself, on the cells, the leaves and the counts.
+**Decision.** `screening/correlation.py` tests each member's contribution against the sum's difference from the step rows, in the round itself. One test covers the cells, the leaves and the counts.
+Its statistic is linear in the contribution, so a coalition's total does not depend on how it divides an offset. That bounds a lasting offset at a fraction of the step rows' sampling error, and not at 0.
+
+All runs are in process. The network stage is honest, and the attackers start with the boosting stage, with `count_inflation`. The tuning used the seed 1, and 2 and 3 for some honest jobs.
+Most of it was on a variant of rules-40k with 100 members, and replayed recorded products. Honest runs of one seed differ by about .002 once any weight differs.
+
+## Options
+
+The starting point was an independent model tester's prototype: a CUSUM of each member's correlation with both the sum and its difference from the step rows.
+
+| Option | Result |
+|---|---|
+| The smaller of both correlations | In the leaves, the sum has a strong signal. Attackers had a z-score of 0.7 with the sum, and 2.2 with the difference. The proposed values are public, so they could also cancel the first |
+| Masses estimated from the cells' products | In the prototype, large sets kept their whole weight in the counting rounds. **A 17th vector gives the mass exactly** |
+| Exact masses alone | Privacy noise made a class's total negative, and one of six honest members fell to 1/16. **Masses shrink towards the step rows' as far as they are noise** |
+| A log-likelihood ratio of the Fisher transform | It saturates, so members that took turns kept .95 of their weight |
+| No tolerated correlation | The step rows are the same in every round, so a bank with its own region has a lasting correlation of up to .25. An honest card_window job kept .94 of its weight, and one bank .22 |
+| A fixed null variance | With two members, one fell to 3/16. **The members' interquartile range raises it** |
+| Lowered members tested at their whole weight | The rules fit the step rows and not the lowered member, so its correlation stayed. **The tested sum has the weights** |
+| A floor of the scale in proportion to the difference itself | A burst in every fourth round raised its own floor, and passed in full. **The floor follows the step rows' standard error** |
+| Evidence that falls freely | Three honest rounds erased a burst in the cells. **It falls by at most 1 per round** |
+| The cells' scale clipped at 1.5 typical ones, with a threshold of 4 | Small banks at the limit on norms exceeded it by chance. The [known feedback](screening-histograms.md#a-shared-budget) followed, and one kept .33. **2 and 5, except in the counting rounds** |
+| A test along the proposed values | Not built. Honest members' means reach -1.3 typical scales, which a weak attack does not exceed |
+
+The alignment screen remains. Its memory is longer, and it finds smaller offsets in the cells. The two were not merged.
+
+## Results
+
+The attacks ran on rules-40k, with the unused seeds 201 to 203.
+
+## What the new fields reveal
+
+- **The leader** and the log get two more bytes per member and round: the evidence, in units of 1/8. The leader knows the vectors, so a change of a byte is a rounded and clipped ratio of the member's products.
+  In two honest card_window jobs, with slightly earlier constants, the bytes were 0 in 88% and 67% of the rounds. Their changes had 1.2 and 2.3 bits of entropy, against 4.5 for the alignment penalty, which the leader already had. No fit to them was tried.
+- **The screener** gets each group's mean loss coefficient, as it does in the network stage, and the step rows' masses.
+
+## Cost
+
+Members do no more work. The replicas multiply each update by 17 vectors instead of 16. The time was not measured.

@@ -2,19 +2,19 @@
 
 - **Found by** the model that wrote the [correlation screen](../../decisions/correlation-screen.md), with an attack on the masses that this screen uses.
 - **Symptom.** Five of 100 members lowered their fraud sums in the root's cells by 30%, and changed nothing else. They kept .88 of their weight. The stage ended after 26 of 103 rounds, and the job lost .0154 AUC, against a margin of .009.
-- **Cause.** The step equalizes the classes by the root's totals, so every leaf got a residual of one sign. Equal values for both children of the root change no ranking, so that direction has no curvature.
-  On a test table, an error of 2% moved all scores by about 0.2 per round. That is within the step rows' sampling error, so no screen can find it.
-- **Fix.** If two siblings have over 80% of the mass, the larger takes the negated step of the smaller. For true sums without noise, that is the step that it had.
+  At 15% they kept their whole weight, and cost .0072. That changes the sum by 2%, which is within the step rows' sampling error, so no screen can find it.
+- **Cause.** The step equalizes the classes by the root's totals, so every leaf got a residual of one sign. A leaf with nearly all rows had almost no curvature, so its step was up to 50 times that error. All scores then shifted in every round.
+- **Fix.** The share outside a leaf counts as at least 0.4, instead of 0.02. That only damps steps. It halves the shift, and does not remove it.
 
 | AUC on one seed; all honest: .852 to .854 | False root totals | False sums of large leaves |
 |---|---|---|
 | Before | .8387 | |
 | Subtract the leaves' mean residual | .8535 and .8537, at other strengths | **.8417**; **.8419** |
-| A large leaf's curvature is at least 0.4 of its mass | .8518 | .8521 |
-| **The sibling's sums** | .8499 | .8527; .8533 |
+| The larger of two siblings with over 80% of the mass negates the other's step | .8499 | .8527; .8533 |
+| **At least 0.4** | .8518 | .8521 |
 
-The third row would slow every split of the root. The last row's figures are of a first form, which kept the large leaf's own test of its mass against the noise, and failed `test_strong_noise_does_not_harm_the_network`.
-Mirroring only the children of the root itself left most of the shift, because other probes can cover nearly all rows too.
+**The third row diverged.** Where such a pair left some rows out, the large leaf had its small sibling's curvature. An honest run fell from .74 to .29 AUC, which `test_partly_general_fraud_rate_is_used_and_weakened_for_training` caught.
+With the larger of both curvatures it was stable in five runs, but its gradient is then not that of any loss, so it was not adopted. Mirroring only the children of the root left most of the shift.
 
-- **Cost.** Where the noise is 30 and 100 times a row's norm, the stage's mean gain over 12 seeds was .038 and .005, against .043 and .008. At 3 times, it was .208 in both.
-- **Test.** `test_small_relative_error_of_the_fraud_sums_barely_changes_the_scores`, for errors in the root, in all leaves, and of random signs.
+- **Cost.** Where the noise is 3, 30 and 100 times a row's norm, the stage's mean gain over 12 seeds was .208, .045 and .005, against .208, .043 and .008.
+- **Test.** `test_small_relative_error_of_the_fraud_sums_has_a_bounded_effect`, for errors in the root, in all leaves, and of random signs.
