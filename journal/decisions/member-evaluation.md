@@ -76,6 +76,7 @@ Release 0.5.0 told a rewritten file from chance matches by the share of copies, 
 | Hash cells as the split rules do | 1.5 s for those rows, mostly to parse text as numbers |
 | **Hash numbers by their bits and text by its key; leave out every match** | Chosen. The hashes of all ancestors with the same columns merge into one array |
 
+If chance matches are frequent, [the member declines](../bugs/member/chance-matches-bias-evaluation.md). The share of copies thus decides only whether it takes part, and never makes a row count.
 Only ancestors' rows are left out, because one trial on coarse columns would otherwise match every row. A note cannot cover a large member's unsampled rows without growing with them. Those rows did not train.
 Only the newest ancestor's note is required. Requiring all would stop a member with a new directory for as long as jobs start warm.
 

@@ -1,5 +1,7 @@
 """What an evaluation still counts or reveals. The leader knows only the members' row counts."""
 
+from contextlib import suppress
+
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -11,6 +13,7 @@ from fedauc.evaluation.differences import find_isolation
 from fedauc.evaluation.figures import compute_figures
 from fedauc.evaluation.layout import MAX_SEGMENT_COUNT, EvaluationSettings, create_layout
 from fedauc.evaluation.refinement import MAX_AUC_ERROR
+from fedauc.member.trained_rows import UnknownRowsError
 from testing.count_sums import create_rows, sum_counts
 from tests.evaluation.sequences import (
     METRICS,
@@ -114,4 +117,7 @@ def test_new_day_of_few_distinct_rows_counts_without_an_id(tmp_path):
     bank.write_file("a.parquet", draw_day(generator))
     bank.join_job(model := create_model(tmp_path, None, ignore=("amount", "risk")))
     bank.write_file("b.parquet", day := draw_day(generator))
-    assert sum(bank.count_rows(model)) == len(day)
+    row_count = 0
+    with suppress(UnknownRowsError):
+        row_count = sum(bank.count_rows(model))
+    assert row_count == len(day)

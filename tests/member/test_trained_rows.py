@@ -1,4 +1,5 @@
 import shutil
+from contextlib import suppress
 
 import msgspec
 import numpy as np
@@ -87,11 +88,70 @@ def test_job_on_coarse_columns_has_no_effect_on_a_later_cold_job(bank, models, d
 
 def test_rows_that_may_have_trained_are_left_out_with_a_finding(bank, models, days):
     bank.write_file("a.parquet", days[0])
-    bank.join_job(models["coarse"])
-    bank.write_file("b.parquet", days[1])
-    counted = bank.evaluate_task(create_task(models["coarse"], [1]))
+    bank.join_job(models["values"])
+    bank.write_file("b.csv", days[0])
+    counted = bank.evaluate_task(create_task(models["values"], [1]))
     assert counted.counter.update.row_counts == (0, 0)
     assert counted.findings[0].message.text.endswith("no ID, and may have trained: 400")
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_chance_matches_are_few_or_the_member_declines(bank, tmp_path, seed):
+    """Only `risk` and three flags identify a row, and it has 10 to 300,000 values."""
+    generator, value_count = np.random.default_rng(seed), 10 ** (1 + seed / 2)
+    options = [{"ignore": ("amount",)}, {"optional": ("amount",)}][seed % 2]
+    model = create_model(tmp_path, None, **options)
+    for name in "abcd":
+        table = draw_day(generator, 2000, 100)
+        risks = np.round(table["risk"].to_numpy() * value_count) / value_count
+        bank.write_file(f"{name}.parquet", replace_column(table, "risk", risks))
+        if name == "c":
+            bank.join_job(model)
+    try:
+        assert sum(bank.count_rows(model)) >= 0.98 * 2000
+    except UnknownRowsError as error:
+        assert "cannot be told apart without id_column" in str(error) and value_count < 1e5
+
+
+def test_equal_rows_count_if_they_have_ids(bank, days, tmp_path):
+    bank.write_file("a.parquet", days[0])
+    bank.join_job(model := create_model(tmp_path, ignore=("amount", "risk")))
+    bank.write_file("a.parquet", pa.concat_tables(days[:2]))
+    assert bank.count_rows(model) == DAY_COUNTS
+
+
+def test_identical_files_are_no_chance_matches(bank, models, days):
+    bank.write_file("a.parquet", days[0])
+    bank.write_file("b.parquet", days[0])
+    bank.join_job(models["values"])
+    bank.write_file("a.parquet", pa.concat_tables(days[:2]))
+    assert bank.count_rows(models["values"]) == DAY_COUNTS
+
+
+@pytest.mark.parametrize("cause", ["export", "consent"])
+def test_rows_with_ids_need_no_column_that_a_missed_job_dropped(
+    bank, models, days, tmp_path, cause
+):
+    bank.write_file("a.parquet", clear_ids(days[0]))
+    bank.join_job(models["id"])
+    table = pa.concat_tables([clear_ids(days[0]), days[1]])
+    if cause == "export":
+        table = table.drop_columns("country")
+    else:
+        columns = [name for name in FEATURE_COLUMNS if name != "country"]
+        save_consent(tmp_path, Consent(label="label", columns=columns, id_column="id"))
+    bank.write_file("b.parquet", table)
+    model, counts = create_model(tmp_path, ignore=("country",)), None
+    with suppress(ConsentError):
+        counts = bank.count_rows(model, [2, 1], 1)
+    assert counts == DAY_COUNTS
+
+
+def test_trained_rows_are_recognized_after_an_optional_column_is_added(bank, days, tmp_path):
+    bank.write_file("a.parquet", days[0].drop_columns("country"))
+    bank.join_job(model := create_model(tmp_path, None, optional=("country",)))
+    bank.write_file("a.parquet", pa.concat_tables(days[:2]))
+    assert bank.count_rows(model) == DAY_COUNTS
 
 
 @pytest.mark.parametrize("has_lost_ids", [False, True])
@@ -137,7 +197,7 @@ def test_note_of_format_1_is_used_as_far_as_it_is_comparable(bank, models, days,
     batch = read_batch(old, spec)
     inputs = np.ascontiguousarray(Encoder(spec).encode_batch(batch))
     hashes = hash_sampled_ids(batch, "id") if spec.id_column else hash_inputs(inputs, spec)
-    fields = {"files": [], "row_hashes": hashes[hashes > 0].tobytes(), "copied_share": 0.4}
+    fields = {"files": [], "row_hashes": hashes[hashes > 0].tobytes(), "copied_share": 0.0}
     data = msgspec.msgpack.encode(fields | {"format_version": 1})
     files.write_private_file(bank.directory / "trained/0000000000-1", data)
     bank.write_file("a.parquet", pa.concat_tables([old, days[1]]))
@@ -146,6 +206,11 @@ def test_note_of_format_1_is_used_as_far_as_it_is_comparable(bank, models, days,
         assert bank.count_rows(model, [2, 1]) == DAY_COUNTS
     with pytest.raises(UnknownRowsError, match="no record of the rows of job 1"):
         bank.count_rows(models["new category"], [2, 1])
+    if not spec.id_column:
+        data = msgspec.msgpack.encode(fields | {"format_version": 1, "copied_share": 0.4})
+        files.write_private_file(bank.directory / "trained/0000000000-1", data)
+        with pytest.raises(UnknownRowsError, match="cannot be told apart"):
+            bank.count_rows(model)
 
 
 @pytest.mark.parametrize(("expands_float_ids", "suffix"), [(None, ",0"), (True, "")])

@@ -1,6 +1,7 @@
 """Scores the rows that did not train a version, within the member's consent, and counts them."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import CancelledError
 from contextlib import contextmanager
 from dataclasses import replace
 from typing import NamedTuple
@@ -29,6 +30,7 @@ from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask, Layout
 from fedauc.member.consent import CONSENT_FILE, ConsentError, check_job_settings, load_consent
 from fedauc.member.data_checks import LocalFinding
 from fedauc.member.data_loader import DataLoader
+from fedauc.member.partition_cache import read_revisions
 from fedauc.member.row_keys import hash_sampled_ids
 from fedauc.member.row_store import IdentifiedRows, RowStore
 from fedauc.member.trained_rows import TrainedRowFilter, TrainedRowNotes
@@ -64,8 +66,12 @@ def count_untrained_rows(
     notes: TrainedRowNotes,
     plan: MemberPlan,
     broadcast: bytes,
+    is_cancelled: Callable[[], bool] = lambda: False,
 ) -> CountedRows:
-    """Pins no consent, and changes no file. An unreadable file is left out, as in training."""
+    """Pins no consent, and changes no file. An unreadable file is left out, as in training.
+
+    No job can load its rows meanwhile, so this raises `CancelledError` once `is_cancelled` is true.
+    """
     task = decode_strictly(broadcast, EvaluationTask)
     if not task.trained_job_ids:
         raise FedaucError("the evaluation lacks trained_job_ids; upgrade the replicas first")
@@ -74,26 +80,26 @@ def count_untrained_rows(
     row_filter = notes.load_filter(
         model.feature_spec, model.version, task.trained_job_ids, plan.trained_job_id or 0
     )
-    reader = _RowReader(config, model, task.layout.settings, row_filter)
-    source, store, checksums = scan_source(loader.source), RowStore(config.state_root), []
-    errors, file_count = list(source.errors), len(source.files) + len(source.errors)
-    if source.is_absent:
-        raise create_empty_source_error(loader.source)
-    new_files: dict[str, SourceFile] = {}
-    for file in source.files:
-        with _collect_file_error(errors), report_read_errors(file.name):
-            if (checksum := file.compute_checksum()) not in row_filter.files:
-                new_files.pop(checksum, None)  # The last row of an ID counts, in path order.
-                new_files[checksum] = file
-    with loader.unload_samples():
-        for checksum, file in zip(new_files, download_files(list(new_files.values())), strict=True):
-            with _collect_file_error(errors):
-                store.add_file(reader.read_file(file))
-                checksums.append(checksum)
+    for is_repetition in False, True:
+        reader = _RowReader(config, model, task.layout.settings, row_filter, is_cancelled)
+        source, store = scan_source(loader.source), RowStore(config.state_root)
+        if source.is_absent:
+            raise create_empty_source_error(loader.source)
+        errors, revisions = list(source.errors), read_revisions(source.files)
+        new_files = _select_new_files(source.files, row_filter, errors)
+        with loader.unload_samples():
+            checksums = _store_rows(new_files, reader, store, errors)
+        # As in training, changed files repeat only the first read: an export may never pause.
+        if is_repetition or not errors:
+            break
+        if read_revisions(scan_source(loader.source).files) == revisions:
+            break
+    file_count = len(source.files) + len(source.errors)
     if errors and len(errors) == file_count:
         raise errors[0]
     if load_consent(config.state_directory) != reader.consent:
         raise ConsentError(f"{CONSENT_FILE} changed while the files were read")
+    row_filter.check_chance_matches(reader.ambiguous_row_count, reader.new_row_count)
     findings = [loader.describe_unreadable_files(errors, file_count)] if errors else []
     if count := reader.ambiguous_row_count:
         text = f"rows left out because they have no ID, and may have trained: {count:,}"
@@ -102,6 +108,31 @@ def count_untrained_rows(
     counter = RowCounter(lambda layout: count_row_parts(layout, rows, *limits), task.layout)
     checksum = xxh3_128_hexdigest("".join(checksums).encode())
     return CountedRows(counter, reader.columns, checksum, findings)
+
+
+def _select_new_files(
+    files: Sequence[SourceFile], row_filter: TrainedRowFilter, errors: list[DataError]
+) -> dict[str, SourceFile]:
+    """Return the files that no note has, by checksum."""
+    new_files: dict[str, SourceFile] = {}
+    for file in files:
+        with _collect_file_error(errors), report_read_errors(file.name):
+            if (checksum := file.compute_checksum()) not in row_filter.files:
+                new_files.pop(checksum, None)  # The last row of an ID counts, in path order.
+                new_files[checksum] = file
+    return new_files
+
+
+def _store_rows(
+    files: dict[str, SourceFile], reader: "_RowReader", store: RowStore, errors: list[DataError]
+) -> list[str]:
+    """Return the checksums of those of `files` that were readable."""
+    checksums = []
+    for checksum, file in zip(files, download_files(list(files.values())), strict=True):
+        with _collect_file_error(errors):
+            store.add_file(reader.read_file(file))
+            checksums.append(checksum)
+    return checksums
 
 
 @contextmanager
@@ -122,6 +153,7 @@ class _RowReader:
         model: TrainedModel,
         settings: EvaluationSettings,
         row_filter: TrainedRowFilter,
+        is_cancelled: Callable[[], bool],
     ) -> None:
         spec, consent = model.feature_spec, load_consent(config.state_directory)
         withheld_columns = consent.check_job(model.label, spec)
@@ -143,7 +175,9 @@ class _RowReader:
             optional_columns={*spec.optional_columns, *older_columns},
             withheld_columns=withheld_columns,
         )
-        self.consent, self.ambiguous_row_count = consent, 0
+        self._compared_columns = exclude_columns(row_filter.compared_columns, own_columns)
+        self.consent, self.ambiguous_row_count, self.new_row_count = consent, 0, 0
+        self._is_cancelled = is_cancelled
         self._model, self._settings, self._csv = model, settings, config.csv
         self._scorer, self._row_filter = Scorer(model, config.allowed_modules), row_filter
         values = settings.segment_values
@@ -152,11 +186,15 @@ class _RowReader:
 
     def read_file(self, file: SourceFile) -> Iterator[IdentifiedRows]:
         """Yield the labelled rows that did not train the version."""
-        spec, scorer, ambiguous_count = self._model.feature_spec, self._scorer, 0
+        spec, scorer, ambiguous_count, new_count = self._model.feature_spec, self._scorer, 0, 0
         with report_read_errors(file.name):
             table = open_table(file, self._selection.columns, self._csv)
             label_reader = LabelReader(self._model.label, spec.labels)
+            readable = exclude_columns(table.list_column_keys(), self._selection.withheld_columns)
+            lacks_columns = bool(exclude_columns(self._compared_columns, readable))
             for batch in table.read_batches(self._selection):
+                if self._is_cancelled():
+                    raise CancelledError
                 batch, labels = label_reader.select_rows(batch)
                 if not len(batch):
                     continue
@@ -164,13 +202,17 @@ class _RowReader:
                 inputs, ids = scorer.encoder.encode_batch(batch), np.zeros(len(batch), np.uint64)
                 if spec.id_column:
                     ids = hash_sampled_ids(batch, spec.id_column, bool(spec.expands_float_ids))
-                has_noted_id, is_ambiguous = self._row_filter.mark_rows(batch, ids, inputs)
-                ambiguous_count += int(is_ambiguous.sum())
+                has_noted_id, is_ambiguous = self._row_filter.mark_rows(
+                    batch, ids, inputs, lacks_columns
+                )
                 scores, is_new = scorer.compute_scores(inputs), ~(has_noted_id | is_ambiguous)
+                ambiguous_count += int(is_ambiguous.sum())
+                new_count += int(is_new.sum())
                 rows = labels, scores, self._read_segments(batch), self._read_amounts(batch)
                 yield ScoredRows(*rows).take_rows(is_new), ids[is_new]
             label_reader.check_spellings()
         self.ambiguous_row_count += ambiguous_count
+        self.new_row_count += new_count
 
     def _read_segments(self, batch: Batch) -> NDArray[np.intp]:
         if not self._settings.segment_column:

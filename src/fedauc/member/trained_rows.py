@@ -5,6 +5,7 @@ for the version's job or an ancestor. The note of the newest such job in which t
 trained must exist and be comparable, or else the member declines.
 
 Rows with IDs are equal if their IDs are. Other rows are equal if their values are, even by chance.
+Chance matches are the frequent rows, so a member declines if leaving them out could bias a result.
 A note is named by the version on which the member joined the job, and by the job's ID. It holds
 checksums and 64-bit hashes, and no cell value.
 """
@@ -38,6 +39,7 @@ logger = logging.getLogger(__name__)
 TRAINED_DIRECTORY = "trained"
 FORMAT_VERSION = 2
 MAX_JOB_COUNT = 128
+MAX_CHANCE_SHARE = 0.01  # Of the new rows, which may be left out because they match by chance.
 _NAME_PATTERN = "[0-9]" * 10 + "-*[0-9]"
 _HASHED_ROW_COUNT = 1 << 16  # Per call.
 _ID_HASH_STEP = 1 << 12  # Divides each result of `convert_to_hashes`.
@@ -65,6 +67,9 @@ class TrainedRows(msgspec.Struct, frozen=True):
     row_sets: list[RowSet] = []  # One per key.
     # Format 1 has only these: of the IDs, or else of the inputs under a spec that it does not name.
     row_hashes: bytes = b""
+    # The share of the legitimate rows that equal another. It is the Good-Turing estimate of the
+    # chance that a new row equals a noted one. In format 1, it is the larger share of both classes.
+    copied_share: float = 0.0
     format_version: int = FORMAT_VERSION
 
     def merge_rows(self, other: "TrainedRows") -> "TrainedRows":
@@ -77,7 +82,8 @@ class TrainedRows(msgspec.Struct, frozen=True):
                 _merge_hashes([known.value_hashes, item.value_hashes]),
             )
         row_hashes = _merge_hashes([self.row_hashes, other.row_hashes])
-        return TrainedRows(self.files | other.files, list(row_sets.values()), row_hashes)
+        share = max(self.copied_share, other.copied_share)
+        return TrainedRows(self.files | other.files, list(row_sets.values()), row_hashes, share)
 
 
 class TrainedRowFilter:
@@ -87,19 +93,25 @@ class TrainedRowFilter:
         """`rows` includes `required`, which is the note that the invariant requires."""
         self.files = rows.files
         self.columns = [name for item in rows.row_sets for name in item.key.list_columns()]
-        # Without one of these, a file cannot be compared with `required`.
+        self._required_keys = [item.key for item in required.row_sets]
+        # Without one of these, a row that has no ID cannot be compared with `required`.
+        self.compared_columns = [name for key in self._required_keys for name in key.list_columns()]
+        # Without one of these, no row can.
         self.required_columns = [
-            name for item in required.row_sets for name in item.key.list_columns()
+            name
+            for key in self._required_keys
+            for name in ([key.id_column] if key.id_column else key.list_columns())
         ]
         self._spec, self._key, self._rows = spec, create_row_key(spec), rows
         self._lacks_value_hashes = bool(spec.id_column and required.row_hashes)
 
     def mark_rows(
-        self, batch: Batch, id_hashes: Hashes, inputs: NDArray[np.float32]
+        self, batch: Batch, id_hashes: Hashes, inputs: NDArray[np.float32], lacks_columns: bool
     ) -> tuple[Mask, Mask]:
         """Return the rows that have a noted ID, and the others that no ID shows to be untrained.
 
-        `id_hashes` and `inputs` are those of the version's spec.
+        `id_hashes` and `inputs` are those of the version's spec. `lacks_columns` is set if the file
+        lacks one of `compared_columns` that the spec does not have either.
         """
         has_noted_id, is_ambiguous = np.zeros((2, len(batch)), np.bool_)
 
@@ -115,7 +127,9 @@ class TrainedRowFilter:
             ids = get_ids(item.key.id_column, item.key.expands_float_ids)
             has_id = ids != MISSING_ID_HASH
             has_noted_id |= has_id & _match_hashes(item.id_hashes, ids)
-            if len(rows := np.flatnonzero(~has_id)):
+            if lacks_columns and item.key in self._required_keys:
+                is_ambiguous |= ~has_id
+            elif len(rows := np.flatnonzero(~has_id)):
                 hashes = item.key.hash_values(batch.take_rows(rows) if has_id.any() else batch)
                 is_ambiguous[rows] |= _match_hashes(item.value_hashes, hashes)
         if (known := self._rows.row_hashes) and self._spec.id_column:
@@ -125,6 +139,16 @@ class TrainedRowFilter:
             hashes = hash_inputs(np.ascontiguousarray(inputs), self._spec)
             is_ambiguous |= _match_hashes(known, hashes)
         return has_noted_id, is_ambiguous & ~has_noted_id
+
+    def check_chance_matches(self, ambiguous_row_count: int, new_row_count: int) -> None:
+        """Raise if over `MAX_CHANCE_SHARE` of the new rows may have been left out by chance."""
+        share = ambiguous_row_count / max(ambiguous_row_count + new_row_count, 1)
+        if min(share, self._rows.copied_share) > MAX_CHANCE_SHARE:
+            raise UnknownRowsError(
+                "this member's rows cannot be told apart without id_column: "
+                f"{share:.0%} of its new files' rows equal a trained row, and equal rows are "
+                "frequent, so the others would give biased figures; train a version with id_column"
+            )
 
 
 def describe_trained_rows(partitions: Sequence[Partition], spec: FeatureSpec) -> TrainedRows:
@@ -144,7 +168,15 @@ def describe_trained_rows(partitions: Sequence[Partition], spec: FeatureSpec) ->
     ids = [convert_to_hashes(item.priorities % 1) for item in partitions if spec.id_column]
     values = (_value_hashes[item][1] for item in partitions)
     row_set = RowSet(key, _merge_hashes(ids), _merge_hashes(values))
-    return TrainedRows({item.checksum for item in partitions}, [row_set])
+    files = {item.checksum: item for item in partitions}
+    share = _compute_copied_share(files.values())
+    return TrainedRows(set(files), [row_set], copied_share=share)
+
+
+def _compute_copied_share(partitions: Iterable[Partition]) -> float:
+    parts = (_value_hashes[item][1][item.sample_sizes[0] :] for item in partitions)
+    counts = np.unique_counts(np.concatenate([np.empty(0, np.uint64), *parts])).counts
+    return float(counts[counts > 1].sum() / max(counts.sum(), 1))
 
 
 class TrainedRowNotes:

@@ -195,6 +195,19 @@ def test_other_column_needs_consent(cluster, first_day):
     assert figures.fraud_row_count + figures.legitimate_row_count == expected
 
 
+def test_segment_that_would_leave_one_row_beside_an_earlier_one_is_withheld(cluster, first_day):
+    for index, (source, (table, _)) in enumerate(list(cluster.new_days.items())[:-1]):
+        desks = np.cumsum(labels := table["label"].to_numpy()) % 2
+        desks[labels.argmax()] = 1 if index else 2
+        table = table.drop_columns("desk").append_column("desk", pa.array(desks))
+        pq.write_table(table, source / "day_1.parquet")
+    counts = [
+        evaluate(cluster.client, 2, by="desk", values=[value]).segments[value].fraud_row_count
+        for value in "01"
+    ]
+    assert counts[0] >= 32 and counts[1] is None
+
+
 def test_analyst_may_evaluate_and_auditor_may_read(cluster, first_day):
     for name, role in ("alice", "analyst"), ("bob", "auditor"):
         assert (
@@ -229,6 +242,19 @@ def test_result_survives_a_failover_and_later_training(cluster, first_day):
     member, source = cluster.directory / "members/bank_0", next(iter(cluster.new_days))
     output = cluster.run_command("member", member, "--data", source, "--check").stdout
     assert f"the columns match job {job.job_id}" in output
+
+
+def test_rows_that_trained_only_the_parent_of_a_warm_start_do_not_count(cluster):
+    tables = {source: pq.read_table(source / "day_0.parquet") for source in cluster.new_days}
+    for source, (table, _) in cluster.new_days.items():
+        pq.write_table(table, source / "day_0.parquet")
+    job = cluster.submit_job(rounds=2, warm_start_version=6, promote=False, quorum_fraction=1)
+    version = cluster.client.wait_for_job(job.job_id).last_version
+    for source, (_, table) in cluster.new_days.items():
+        pq.write_table(pa.concat_tables([tables[source], table]), source / "day_0.parquet")
+    result = evaluate(cluster.client, version)
+    expected = sum(len(table) for _, table in cluster.new_days.values())
+    assert result.fraud_row_count + result.legitimate_row_count == expected
 
 
 def test_member_without_its_record_declines(cluster, first_day):

@@ -1,0 +1,16 @@
+# Chance matches biased an evaluation without IDs
+
+**Found by** an independent model tester of the fix for [trained rows](evaluation-guesses-trained-rows.md). Three members had five trained daily files of 6,000 rows, with four rounded numbers and a channel.
+They left out 69% of the next day's rows, and the threshold for 0.1% had 0.395% false positives instead of 0.120%. Release 0.5.0 was exact.
+With distinct rows of which only the amount and the channel were required features, they left out 55%.
+
+**Cause.** A row without an ID is left out if it equals a trained row. Chance matches are the frequent rows, which have low scores.
+
+**Fix.** A note has the share of its legitimate rows that equal another, which estimates the chance of a match. A member declines if that share and the share that it would leave out both exceed 1%.
+No doubtful row counts. Copies among the fraud rows have no effect, except in a note of format 1, which has one share for both classes.
+
+**Rejected without a run.** Counting the matches that chance explains is the guess of 0.5.0. A hash of the optional columns would count a trained row once an export fills in such a column.
+
+**Cost.** Such tables need `id_column`. So does a member whose files overlap, because their copies look like chance. A warm start's ancestors together match more rows than the largest of their shares says.
+
+**Test.** `test_chance_matches_are_few_or_the_member_declines`. `test_note_of_format_1_is_used_as_far_as_it_is_comparable` now expects a decline for a share of 0.4, and the counts for a share of 0.
