@@ -31,7 +31,39 @@ The alignment screen remains. Its memory is longer, and it finds smaller offsets
 
 ## Results
 
-The attacks ran on rules-40k, with the unused seeds 201 to 203.
+These are AUC losses on rules-40k, with the unused seeds 201 to 203. Each cell has the median and the worst. No honest member was named.
+
+| Hostile set and attack | Against all honest | Against the set's absence |
+|---|---|---|
+| *Small; the margin is .009* | | |
+| `shared_noise@0.25`* | .0028; .0061 | |
+| `leaf_noise@0.4`* | .0022; .0037 | |
+| `leaf_noise@0.08`, near the threshold | .0035; .0037 | |
+| `isotropic_noise@0.4` in the counting rounds | .0010; .0011 | |
+| `ipm_offset@6` | .0044; .0048 | |
+| [False root totals](../bugs/training/false-root-total-shifts-scores.md) | .0017; .0029 | |
+| False sums of large leaves | .0008; .0023 | |
+| *Large; the margins are .017 and .014* | | |
+| `shared_noise@0.12`* | .0129; .0134 | .0021; .0038 |
+| `ipm_offset@3`* | .0130; .0137 | .0013; .0022 |
+| `ipm_offset@2` | .0082; .0088 | -.0022; .0006 |
+| `isotropic_noise@0.05`, near the threshold | .0165; **.0186** | .0082; .0090 |
+
+\* These, their baselines and the jobs without the set had an earlier form of the fix for false root totals. The screen was the same.
+
+A small set cost at most .016 of recall at 0.1%. On the tuning seed, with earlier constants, small sets that took turns, padded their norms, masked each other or attacked in bursts cost at most .006.
+There, a large set's `ipm_offset@2` cost .017 to .019.
+
+**Open.** The last row exceeds its margin. The set keeps about half of its weight, which costs more than its absence. More vectors or more step rows would lower the bound.
+No attack ran on card_window or instant_scams, with a small reference, with two replicas or with slow members.
+
+| All honest, against the same job without this screen and that fix | Seeds | Losses | The least mean weight of a member |
+|---|---|---|---|
+| rules-40k | 3 | -.0004, -.0010, .0011 | .98 |
+| `bank_pilot` | 4 | -.0023, .0008, -.0008, -.0003 | 1.0 |
+| card_window-900k | 1 | .0006 | **.57** |
+
+The mean loss is -.0003, and nobody was named. In the last row, the members kept .99 of their total weight. A chance reduction can still start the feedback of the limits on norms.
 
 ## What the new fields reveal
 

@@ -166,5 +166,5 @@ Their effect on the cells and the leaves must be smaller than that on the suppor
 
 **Left.** The confirmation stops the growth of the feedback, and not its start. In the last run, and under a large set's `shared_noise`, a few small banks still had 1/16 or less for most of the stage, without a finding.
 
-**Open: noise that starts with the stage.** The grid's attacks start in the first round, so the stage inherits their penalties. With `shared_noise@0.12+start@32`, a large set kept .82 of its weight on rules-40k (seed 91402), and the stage
-ended after 19 rounds at .8371, against .8645 for all honest and .8517 without the set. The likely cause is that a member with over 5% of a class is judged only against the other members' sum. No fix was tried.
+**Noise that starts with the stage.** The grid's attacks start in the first round, so the stage inherits their penalties. With `shared_noise@0.12+start@32`, a large set kept .82 of its weight on rules-40k (seed 91402), and the stage
+ended after 19 rounds at .8371, against .8645 for all honest and .8517 without the set. The likely cause is that a member with over 5% of a class is judged only against the other members' sum. [The correlation screen](correlation-screen.md) now covers it.

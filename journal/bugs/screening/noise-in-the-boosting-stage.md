@@ -9,6 +9,8 @@
 | Only in the three counting rounds | .0187 | -.0011 |
 | Only in the leaves' sums | .0239 | .0011 |
 
+The later runs had an earlier form of [the fix for false root totals](../training/false-root-total-shifts-scores.md).
+
 - **Cause.** The limits on norms bound each member, and not the coalition's sum. The alignment screen ignored the leaves and large members, and took more rounds than the counts last. The credit and the confirmation readmitted what was lowered.
 - **Fix.** [The correlation screen](../../decisions/correlation-screen.md), which also has the failed options and the costs.
 - **Open.** A large set's weak offsets still exceed the margin against an all-honest job.

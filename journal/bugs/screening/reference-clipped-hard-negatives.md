@@ -32,6 +32,7 @@
   The whitening's offset limits a sum's rounding noise, but it is measured on the previous sum. So the first sum's rounding noise counted as a bias, also in cold starts, where it decays before the tail loss.
   It now counts as variance, if that explains the sum. Subtracting it always changed one attacked trajectory, and failed `test_mean_loss_to_shared_noise_meets_the_goal`.
   With that first form, in eight short warm starts the z-score then only decayed from its initial value, and nobody was lowered. In four without the subtraction, it reached 9 to 12, and the branch kept 23% to 100%.
+- **Result.** The tester's script passed three times with its table, and once with each of three other samples. In those 24 real jobs, every member kept at least 99% of its weight.
 - **Cost.** The leader's workers score the reference's legitimate rows once more, and compute their gradient twice. That applies only while that class is clipped under the tail loss.
 - **Tests.** `test_tail_loss_does_not_make_an_honest_sum_look_biased` had z-scores of 23 and 41, and a member at 2/16.
   `test_rounding_noise_of_the_first_sum_is_no_bias` covers the second cause. `test_reference_clips_hard_negatives_as_members_do` covers four sampling rates.
