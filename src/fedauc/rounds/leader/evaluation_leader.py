@@ -273,11 +273,13 @@ class EvaluationLeader(EpochLeader):
         job_id = min(reversed(counts), key=counts.__getitem__)
         names = [key for key, pair in current.items() if pair != earlier[job_id].get(key, (0, 0))]
         isolated = f"the rows of {name}" if name else f"under min_sum_rows={min_count} rows"
+        source, remedy = f"job {job_id}", f"use `fedauc job report {job_id}` until"
+        if job_id == self._job.job_id:  # A refinement, whose coarse result has no report.
+            source, remedy = "this job's previous count", "evaluate again once"
         raise TrainingError(
-            f"the members' counts differ from those of job {job_id} by only {counts[job_id]} "
+            f"the members' counts differ from those of {source} by only {counts[job_id]} "
             f"{CLASS_NAMES[index]} rows ({join_names(names)}), and a difference of the results "
-            f"could reveal {isolated}; use `fedauc job report {job_id}` until more members have "
-            "new rows"
+            f"could reveal {isolated}; {remedy} more members have new rows"
         )
 
     def _list_members(self, updates: list[UpdateRecord], counted: Integers) -> list[MemberCounts]:
