@@ -13,3 +13,7 @@
   restore only an `erase` with that directory names the copy.
 - **Cost:** one synced file write per copy. `erase` also names a copy that happens to hold no table.
 - **Test:** `test_confirmed_erasure_leaves_no_row_in_any_file`.
+- **Rerun:** the tester's case with a new replica stopped one follower, which no longer fails a change to four replicas. Another model
+  tester adapted it in two ways: the change also removes a replica, or the command is killed while it copies. Both also fail if the new
+  replica gets a later table. Before the fix, it had 9 chunks after the command, and 19 after a later job and a confirmed erasure. With
+  the fix, it keeps 9, and `erase` names it and exits with 1. After the finished change, it has none, and `erase` exits with 0.

@@ -19,6 +19,14 @@ PENDING_COPIES_FILE = "pending-copies-1.json"  # The name has the format version
 class _Copy(msgspec.Struct, frozen=True):
     name: str
     log_index: int  # Of this replica's last entry when the copying began.
+    generation_number: int = 0  # Of the log that `log_index` refers to.
+
+
+def _rebase_copy(copy: _Copy, generation: Generation) -> _Copy:
+    """A forced generation reuses the indexes after its base, also for a declaration of deletion."""
+    if generation.base is None or copy.generation_number >= generation.number:
+        return copy
+    return msgspec.structs.replace(copy, log_index=min(copy.log_index, generation.base.last_index))
 
 
 class PendingCopies:
@@ -39,14 +47,15 @@ class PendingCopies:
             copies = {}
         except (OSError, ValueError):
             copies = {str(self._path): _Copy(f"any copy that the damaged {self._path} named", 0)}
-        self._copies = copies
-        if copies.keys() & self._named_keys:
-            self._save_copies({key: copies[key] for key in copies.keys() - self._named_keys})
+        self._copies, self._generation_number = copies, generation.number
+        keys = copies.keys() - self._named_keys
+        if (pending := {key: _rebase_copy(copies[key], generation) for key in keys}) != copies:
+            self._save_copies(pending)
 
     def add_copy(self, key: str, name: str, log_index: int = 0) -> None:
         """Raises `OSError`."""
         if key and key not in self._named_keys and key not in (copies := self._list_copies()):
-            self._save_copies(copies | {key: _Copy(name, log_index)})
+            self._save_copies(copies | {key: _Copy(name, log_index, self._generation_number)})
 
     def forget_copies(self) -> None:
         if self._copies:
