@@ -4,8 +4,8 @@
 - **Symptom:** With merchants in half-width katakana, all 20,000 scores differed, and the AUC fell from 0.962 to 0.904.
 - **Cause:** The key was composed in NFC, and then mapped one character to one. So `ｶﾞ` stayed two characters, and `㈱` one.
 - **Fix:** A feature's `key_form` normalizes the key to NFKC or NFKD, also in ONNX. A fit takes the first of them that
-  changes the hashes of at most 1% of the held-out rows. The old key of half-width katakana is its NFKD. So stored models
-  keep their scores, warm starts keep their weights, and 0.5.0 may ignore the field. For that reason, the model file's
+  changes the hashes of at most 1% of [each class](key-form-changed-earlier-scores.md). The old key of half-width katakana is
+  its NFKD. So stored models keep their scores, and 0.5.0 may ignore the field. For that reason, the model file's
   format version stays 5. Two members of 0.5.0 trained, stored and evaluated such a model beside a newer one.
 - **Rejected, by reasoning:** NFKC in every job. If members of 0.5.0 declined the field, they would miss nearly every job.
   If they ignored it, a consortium with only half-width files would train buckets that no newer release reads.

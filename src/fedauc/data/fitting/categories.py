@@ -27,7 +27,7 @@ from fedauc.data.features.spellings import (
     compute_key,
     expand_java_code,
 )
-from fedauc.data.features.value_matching import KeyForm, KeyRules, Value, ValueMatcher
+from fedauc.data.features.value_matching import KeyRules, Value
 from fedauc.data.fitting.inference import MAX_CATEGORIES, MAX_CODE_COUNT, MIN_CATEGORY_ROWS
 
 MIN_CATEGORIES_PER_COLUMN = 8  # Raises MAX_CATEGORIES for a table with many text columns.
@@ -42,7 +42,6 @@ ALWAYS_LISTED_SHARE = 0.1  # Applies to tables of under 500 rows.
 BUCKETS_PER_VALUE = 32  # Within the limit, about 3% of the values share a bucket.
 # Without lookup weights, a column gets this many per value of all members, and the spare ones.
 COUNTED_BUCKETS_PER_VALUE, SPARE_BUCKET_COUNT = 4, 2048
-MAX_REHASHED_SHARE = 0.01  # Of the held-out rows: see `_select_key_form`.
 _IMPERSONAL_KEYS = {"0", "1", *TRUE_SPELLINGS, *FALSE_SPELLINGS, *MISSING_SPELLINGS}
 
 
@@ -163,27 +162,8 @@ class CategoricalColumn:
             or bool(self._parent and self._parent.has_hidden_point_codes),
             has_long_codes=self._rules.expands_java_codes,
             folds_sharp_s=self._rules.folds_sharp_s,
-            key_form=self._select_key_form(),
+            key_form=self._parent.key_form if self._parent else "NFC",
         )
-
-    def _select_key_form(self) -> KeyForm:
-        """Return a compatibility form in which the table's values keep the hashes of NFC.
-
-        Inherited weights, and members of 0.5.0, use those hashes. NFKC keeps them for composed
-        text, and NFKD for half-width katakana.
-        """
-        if self._parent and (self._parent.key_form != "NFC" or not self._counts):
-            return self._parent.key_form
-        texts = [text for text in self._counts if not text.isascii()]
-        old_hashes = list(map(ValueMatcher((), 0, self._rules).hash_text, texts))
-        forms: tuple[KeyForm, ...] = "NFKC", "NFKD"
-        for form in forms:
-            hash_text = ValueMatcher((), 0, self._rules._replace(form=form)).hash_text
-            pairs = zip(texts, old_hashes, strict=True)
-            count = sum(self._counts[text] for text, old in pairs if hash_text(text) != old)
-            if count <= MAX_REHASHED_SHARE * sum(self._counts.values()):
-                return form
-        return "NFC"
 
 
 def create_categorical_features(

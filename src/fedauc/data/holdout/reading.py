@@ -24,6 +24,7 @@ from fedauc.data.features.spec import (
 )
 from fedauc.data.features.split import resolve_reference_fraction
 from fedauc.data.fitting.inference import TableBatches, is_named_as_code
+from fedauc.data.fitting.key_forms import select_key_forms
 from fedauc.data.fitting.profiling import profile_table
 from fedauc.data.fitting.spec_fitting import find_newly_hidden_column, fit_spec
 from fedauc.data.holdout.csv_confirmation import confirm_header
@@ -134,7 +135,7 @@ def read_holdout(
         named_columns += feature_settings.optional
         confirm_header(dataset, rows[0], label, label_values, named_columns)
         columns = exclude_columns(selection.columns, [label, *feature_settings.ignore])
-        spec = fit_spec(rows[0], columns, feature_settings, parent_spec)
+        spec = select_key_forms(fit_spec(rows[0], columns, feature_settings, parent_spec), *rows)
         if id_column in spec.ignored_columns:
             reasons = spec.ignored_columns | {id_column: "it is the id_column"}
             spec = msgspec.structs.replace(spec, ignored_columns=reasons)
