@@ -65,25 +65,26 @@ def test_lying_members_do_not_stop_the_cluster(member_count, liar_count):
 
 
 @pytest.mark.parametrize(
-    ("role", "history_id", "version", "is_stopped"),
+    ("role", "cluster_id", "history_id", "version", "is_stopped"),
     [
-        ("operator", "", 3, True),
-        ("operator", "", 2, False),
-        ("operator", "earlier", 3, False),
-        ("analyst", "", 3, False),
+        ("operator", "current", "", 3, True),
+        ("operator", "current", "", 2, False),
+        ("operator", "current", "earlier", 3, False),
+        ("operator", "earlier", "", 3, False),
+        ("analyst", "current", "", 3, False),
     ],
 )
 def test_operator_that_has_seen_a_lost_version_stops_the_cluster(
-    tmp_path, role, history_id, version, is_stopped
+    tmp_path, role, cluster_id, history_id, version, is_stopped
 ):
     async def publish_roster():
-        request = api.Enroll([], seen_versions=load_seen_versions(tmp_path))
+        request = api.Enroll([], seen_versions=load_seen_versions(tmp_path, "current"))
         call = client.api._execute_request(request, Identity(role, "admin", 1000, 0))
         await asyncio.gather(call, return_exceptions=True)
 
     client = RecordingClient()
     for seen_version in version, 1:
-        save_seen_version(tmp_path, history_id, "default", seen_version)
+        save_seen_version(tmp_path, cluster_id, history_id, "default", seen_version)
     asyncio.run(publish_roster())
     client.system.run_until_idle()
     assert client.system.coordinator.is_serving() != is_stopped

@@ -212,8 +212,10 @@ class AsyncCluster:
         )
         job = progress.status.job
         if job.has_ended and history_id == self.get_generation().history_id:
-            directory = self._connection.config.directory
-            save_seen_version(directory, history_id, job.model_name, job.last_version)
+            config = self._connection.config
+            save_seen_version(
+                config.directory, config.cluster_id, history_id, job.model_name, job.last_version
+            )
         return progress
 
     async def watch_job(self, job_id: int | None, wait: bool = True) -> AsyncIterator[api.Progress]:

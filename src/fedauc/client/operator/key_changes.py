@@ -60,9 +60,8 @@ def create_roster_request(operator_directory: Path) -> api.Revoke:
 def create_enroll_request(config: OperatorConfig) -> api.Enroll:
     # The serials are read first, so that they are never newer than the enrollments.
     superseded_serials = load_roster(config.directory).list_superseded_serials()
-    return api.Enroll(
-        config.read_roster(), superseded_serials, load_seen_versions(config.directory)
-    )
+    seen_versions = load_seen_versions(config.directory, config.cluster_id)
+    return api.Enroll(config.read_roster(), superseded_serials, seen_versions)
 
 
 async def refuse_replica_serials(connection: ClusterConnection, serials: list[int]) -> None:

@@ -13,19 +13,30 @@ SEEN_VERSIONS_FILE = "seen-versions-1.json"  # The name has the format version.
 logger = logging.getLogger(__name__)
 
 
-def load_seen_versions(directory: Path) -> SeenVersions | None:
+class _SeenVersionsFile(msgspec.Struct):
+    cluster_id: str  # The first history of every cluster has the same ID.
+    seen: SeenVersions
+
+
+def load_seen_versions(directory: Path, cluster_id: str) -> SeenVersions | None:
+    """Ignore the file of another deployment, whose directory this one has overwritten."""
     try:
-        return msgspec.json.decode((directory / SEEN_VERSIONS_FILE).read_bytes(), type=SeenVersions)
+        data = (directory / SEEN_VERSIONS_FILE).read_bytes()
+        stored = msgspec.json.decode(data, type=_SeenVersionsFile)
     except (OSError, ValueError, msgspec.DecodeError):
         return None
+    return stored.seen if stored.cluster_id == cluster_id else None
 
 
-def save_seen_version(directory: Path, history_id: str, model_name: str, version: int) -> None:
+def save_seen_version(
+    directory: Path, cluster_id: str, history_id: str, model_name: str, version: int
+) -> None:
     """A failed or overtaken write leaves an older note, which is still true."""
-    seen = load_seen_versions(directory)
+    seen = load_seen_versions(directory, cluster_id)
     versions = seen.versions if seen and seen.history_id == history_id else {}
     if version > versions.get(model_name, 0):
-        data = msgspec.json.encode(SeenVersions(history_id, versions | {model_name: version}))
+        seen = SeenVersions(history_id, versions | {model_name: version})
+        data = msgspec.json.encode(_SeenVersionsFile(cluster_id, seen))
         try:
             write_private_file(directory / SEEN_VERSIONS_FILE, data)
         except OSError as error:
