@@ -37,6 +37,7 @@ _PROBE_ROW_COUNT = 16
 _PROBE_TOLERANCE = 1e-4  # A buffer's last digits depend on the processor.
 _WIDE_DTYPES = {torch.float32: torch.float64, torch.complex64: torch.complex128}
 _ROUNDING_TOLERANCE = 1e-3  # Between the float32 and the float64 score of a row.
+_PERTURBATION_FACTOR = np.float32(1 - 2**-19)  # Changes a value by 16 to 32 rounding steps.
 MODULE_ERRORS = RuntimeError, TypeError, AttributeError, LookupError, ValueError, AssertionError
 _lock = threading.RLock()  # A pass replaces a module's parameters and hooks, and the thread count.
 
@@ -149,11 +150,14 @@ class TorchModel(Model):
         try:
             scores = self._compute_probe_scores(weights, rows)
             single_scores = [self._compute_probe_scores(weights, row[None])[0] for row in rows]
+            perturbed_scores = self._compute_probe_scores(weights, rows * _PERTURBATION_FACTOR)
         except MODULE_ERRORS as error:
             raise ModelError(
                 f"the module from {self._factory_name} must score any count of rows: {error}"
             ) from error
-        if not np.allclose(scores, single_scores, _ROUNDING_TOLERANCE, _ROUNDING_TOLERANCE):
+        # Rounding depends on the batch size, and some modules amplify it.
+        tolerance = _ROUNDING_TOLERANCE + np.abs(np.subtract(perturbed_scores, scores)).max()
+        if not np.allclose(scores, single_scores, _ROUNDING_TOLERANCE, tolerance):
             raise ModelError(
                 f"the module from {self._factory_name} gives a row another score alone than in a "
                 "batch; dimension 0 holds unrelated rows, so set batch_first=True in attention "

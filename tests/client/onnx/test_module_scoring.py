@@ -78,6 +78,27 @@ def test_job_refuses_a_module_whose_scores_depend_on_other_rows(monkeypatch, fac
     assert len(predict_table(model, TABLE, [MODULE])) == len(TABLE)
 
 
+class SineNetwork(nn.Module):
+    """Each layer amplifies rounding errors, which depend on the batch size."""
+
+    def __init__(self, input_width):
+        super().__init__()
+        self.layers = nn.ModuleList(nn.Linear(width, 64) for width in (input_width, 64, 64))
+        self.output = nn.Linear(64, 1)
+
+    def forward(self, rows):
+        for layer in self.layers:
+            rows = torch.sin(30 * layer(rows))
+        return self.output(rows)
+
+
+@pytest.mark.parametrize("input_width", [6, 40, 300])
+def test_job_accepts_a_module_that_amplifies_rounding_errors(monkeypatch, input_width):
+    monkeypatch.setattr(torch_network, "create_network", SineNetwork)
+    settings = add_module_signature.__wrapped__(ModelSettings(module=MODULE), input_width)
+    assert settings.module_signature
+
+
 def test_graph_of_a_module_with_a_listed_parameter_is_exact_or_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(torch_network, "create_network", ListedParameterNetwork)
     with suppress(FedaucError):
