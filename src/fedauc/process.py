@@ -6,13 +6,17 @@ import json
 import logging
 import resource
 import signal
-from collections.abc import Awaitable, Coroutine
+import threading
+from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import Future
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import uvloop
+
+Result = TypeVar("Result")
 
 MAX_OPEN_FILES = 65_536
 FULL_COLLECTION_INTERVAL_SECONDS = 3600.0
@@ -54,6 +58,21 @@ async def run_concurrently(*awaitables: Awaitable[object]) -> None:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def run_in_daemon_thread(function: Callable[[], Result]) -> Result:
+    """Unlike `asyncio.to_thread`, a call that never returns does not block the process's exit."""
+    future: Future[Result] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return await asyncio.wrap_future(future)
 
 
 def _schedule_full_collections() -> None:

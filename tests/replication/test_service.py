@@ -2,11 +2,13 @@ import asyncio
 import errno
 import os
 import shutil
+import threading
 from contextlib import asynccontextmanager
 
 import pytest
 from msgspec.structs import replace
 
+from fedauc.replication.contract.archive import ArchiveTask
 from fedauc.replication.contract.filesystem import StorageError
 from fedauc.replication.contract.generation import GenerationError, Voter, create_initial_generation
 from fedauc.replication.contract.interface import MAX_ENTRY_BYTES, GenerationHooks, LogUsageError
@@ -193,6 +195,17 @@ async def commit_entry(services, data):
         return next((key for key in committed_indexes if services[0].read_entry(key) == data), 0)
 
     return await wait_until_async(find_committed_index)
+
+
+def test_open_archive_request_cannot_delay_the_exit_of_the_process(tmp_path):
+    async def run_test():
+        async with run_services(tmp_path) as (service, _):
+            threads = []
+            task = ArchiveTask("url", lambda _: threading.current_thread(), threads.append, print)
+            await service._execute_task(task)
+            assert threads[0].daemon  # The interpreter joins every other thread.
+
+    asyncio.run(run_test())
 
 
 def test_unsigned_record_is_refused_from_every_source(tmp_path):

@@ -1,5 +1,6 @@
 """`fedauc status`."""
 
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -30,9 +31,13 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
     with Cluster(operator, JOB_TIMEOUT_SECONDS) as cluster:
         replicas, generation = cluster.get_replica_statuses(), cluster.get_generation()
         has_leader = any(not isinstance(status, str) and status.is_serving for status in replicas)
+        if not is_json_output:  # The reads below can wait, and this table says for what.
+            _print_replicas(operator, generation, replicas)
+            sys.stdout.flush()
         try:
             models = cluster.list_models() if has_leader else []
-            job_status = cluster.get_job_status() if has_leader and cluster.list_jobs() else None
+            if any(model.newest_job_id for model in models):
+                job_status = cluster.get_job_status()
             if job_status and (job := job_status.job).last_version > job.start_version:
                 newest = cluster.get_version_summary(job.job_id, job.last_version)
         except UnavailableError as error:
@@ -42,39 +47,6 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
         summary = {name: getattr(generation, name) for name in GENERATION_FIELDS}
         print_json({**fields, "job_error": job_error, "generation": summary, "models": models})
     else:
-        rows: list[list[object]] = [
-            [replica_id, "unreachable", "", "", "", status]
-            if isinstance(status, str)
-            else [
-                replica_id,
-                status.log.role,
-                status.log.term,
-                _describe_versions(status),
-                status.connected_member_count if status.is_serving else "",
-                "; ".join(filter(None, [status.log.detail, status.disk_warning])),
-            ]
-            for replica_id, status in zip(generation.replica_ids, replicas, strict=True)
-        ]
-        print_table(["replica", "role", "term", "version", "members", "detail"], rows)
-        print("", *_describe_generations(operator, generation, replicas), sep="\n")
-        statuses = [status for status in replicas if not isinstance(status, str)]
-        if source := max(statuses, key=lambda status: status.is_serving, default=None):
-            for warning in filter(None, (item.warning for item in source.certificate_expiries)):
-                print(escape_text(warning))
-        host_rows: list[list[object]] = [
-            [
-                escape_text(host.name),
-                host.address,
-                host.worker_count,
-                host.member_count,
-                escape_text(f"down: {host.failure}") if host.failure else "serving",
-            ]
-            for status in statuses
-            for host in status.worker_hosts
-        ]
-        if host_rows:
-            print()
-            print_table(["worker host", "address", "workers", "members", "detail"], host_rows)
         if len(models) > 1 or any(model.queued_job_ids for model in models):
             print()
             print_model_list(models)
@@ -85,6 +57,44 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
         if job_error:
             print("", escape_text(job_error), sep="\n")
     raise typer.Exit(0 if has_leader else 1)
+
+
+def _print_replicas(
+    operator: Path, generation: "Generation", replicas: "list[ReplicaStatus | str]"
+) -> None:
+    rows: list[list[object]] = [
+        [replica_id, "unreachable", "", "", "", status]
+        if isinstance(status, str)
+        else [
+            replica_id,
+            status.log.role,
+            status.log.term,
+            _describe_versions(status),
+            status.connected_member_count if status.is_serving else "",
+            "; ".join(filter(None, [status.log.detail, status.disk_warning])),
+        ]
+        for replica_id, status in zip(generation.replica_ids, replicas, strict=True)
+    ]
+    print_table(["replica", "role", "term", "version", "members", "detail"], rows)
+    print("", *_describe_generations(operator, generation, replicas), sep="\n")
+    statuses = [status for status in replicas if not isinstance(status, str)]
+    if source := max(statuses, key=lambda status: status.is_serving, default=None):
+        for warning in filter(None, (item.warning for item in source.certificate_expiries)):
+            print(escape_text(warning))
+    host_rows: list[list[object]] = [
+        [
+            escape_text(host.name),
+            host.address,
+            host.worker_count,
+            host.member_count,
+            escape_text(f"down: {host.failure}") if host.failure else "serving",
+        ]
+        for status in statuses
+        for host in status.worker_hosts
+    ]
+    if host_rows:
+        print()
+        print_table(["worker host", "address", "workers", "members", "detail"], host_rows)
 
 
 def _describe_versions(status: "ReplicaStatus") -> str:

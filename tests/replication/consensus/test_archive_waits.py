@@ -1,5 +1,6 @@
 """A wait for the archive costs an election only if another replica would wait less."""
 
+import math
 from random import Random
 from types import SimpleNamespace
 
@@ -59,6 +60,23 @@ def test_outage_causes_no_election_and_service_resumes_within_seconds(has_write)
     assert not request_reads(cluster, 99)
     assert request_reads(cluster, 4)
     assert get_term(cluster) == term
+
+
+@pytest.mark.parametrize("outage_seconds", [3, 6, 20, 45, 70, 200])
+def test_commits_resume_within_seconds_after_the_store_has_lost_requests(outage_seconds):
+    """Each request of the outage fails only at the store's timeout."""
+    cluster = ScriptedCluster(3, outage_seconds, URL)
+    archive = cluster.archives[URL]
+    archive.request_seconds, archive.outage_end_time = 60, math.inf
+    index = cluster.propose_entry(b"data")
+    cluster.scheduler.run_for(outage_seconds)
+    archive.request_seconds, archive.outage_end_time = 0.05, 0
+    cluster.scheduler.run_for(12)
+    leader = cluster.find_leader()
+    assert leader and leader.store.commit_index >= index
+    for _ in range(60):  # The failure of a lost probe does not replace the result of a later one.
+        cluster.scheduler.run_for(1)
+        assert all(item.log.get_status().has_archive_access for item in cluster.processes.values())
 
 
 def test_refused_writes_cause_ever_fewer_elections():

@@ -1,17 +1,13 @@
 """The event loop of an operator's commands."""
 
-import asyncio
 import ipaddress
 import socket
-import threading
-from collections.abc import Callable
-from concurrent.futures import Future
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any
 
 import uvloop
 
-Result = TypeVar("Result")
+from fedauc.process import run_in_daemon_thread
 
 
 class DaemonResolverLoop(uvloop.Loop):
@@ -24,21 +20,6 @@ class DaemonResolverLoop(uvloop.Loop):
         if _is_ip_address(host):
             return await super().getaddrinfo(host, port, **options)
         return await run_in_daemon_thread(partial(socket.getaddrinfo, host, port, **options))
-
-
-async def run_in_daemon_thread(function: Callable[[], Result]) -> Result:
-    """Unlike `asyncio.to_thread`, a call that never returns does not block the process's exit."""
-    future: Future[Result] = Future()
-    future.set_running_or_notify_cancel()
-
-    def run_function() -> None:
-        try:
-            future.set_result(function())
-        except Exception as error:
-            future.set_exception(error)
-
-    threading.Thread(target=run_function, daemon=True).start()
-    return await asyncio.wrap_future(future)
 
 
 def _is_ip_address(host: str) -> bool:

@@ -3,13 +3,13 @@
 import asyncio
 from functools import partial
 
-from fedauc.client.operator.event_loop import run_in_daemon_thread
 from fedauc.client.operator.key_changes import create_roster_request
 from fedauc.client.reconfiguration.change import Change, format_ids
 from fedauc.deployment.archive_store import ArchiveStore, ArchiveStoreError
 from fedauc.deployment.replica_changes import complete_changes
 from fedauc.deployment.roster import mark_replaced
 from fedauc.pki.authority_signatures import sign_generation
+from fedauc.process import run_in_daemon_thread
 from fedauc.protocol.generation_messages import PrepareGeneration, RequireRevocations
 from fedauc.replication.contract.archive import ArchiveEnd, archive_generation, read_archive_end
 from fedauc.replication.contract.generation import GenerationError

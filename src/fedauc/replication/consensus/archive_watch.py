@@ -18,6 +18,8 @@ from fedauc.replication.contract.generation import Generation
 
 SEARCH_INTERVAL_SECONDS = 5.0
 PROBE_INTERVAL_SECONDS = 10.0
+# A lost request ends only at the store's timeout, 60 s. This many probes span that time.
+MAX_OPEN_PROBE_COUNT = 16
 
 
 class ReadFence:
@@ -64,7 +66,7 @@ class ArchiveProbe:
     """A follower's requests to the archive: at intervals, and often while its leader waits."""
 
     def __init__(self, state: ReplicaState) -> None:
-        self.requests = ArchiveRequests(state, state.generation.archive_url)
+        self.requests = ArchiveRequests(state, state.generation.archive_url, MAX_OPEN_PROBE_COUNT)
         self._state = state
         self._success_time = -math.inf
         self._wait_time = math.inf  # Since when the leader has waited.
