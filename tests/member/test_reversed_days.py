@@ -42,3 +42,15 @@ def test_refunds_cases_and_attacks_are_used(tmp_path, seed):
         "day-7-cases": bank.draw_table(clear_cases, fraud_count=ROW_COUNT),
     }
     assert bank.count_excluded_rows(tables) == 0
+
+
+@pytest.mark.parametrize("part_count", [1, 4])
+@pytest.mark.parametrize("name", REVERSALS)
+def test_file_with_its_own_date_is_left_out_only_with_the_volume_of_a_day(
+    tmp_path, name, part_count
+):
+    """A bank may export refunds or reviewed cases on a day without transactions."""
+    bank = WindowBank(tmp_path, day_count=0)
+    tables = {f"day-{day}-{part}": bank.draw_table() for day in range(4) for part in range(4)}
+    tables |= {f"day-4-{part}": bank.draw_table(REVERSALS[name]) for part in range(part_count)}
+    assert bank.count_excluded_rows(tables) == (0 if part_count == 1 else 4 * ROW_COUNT)

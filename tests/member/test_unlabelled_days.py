@@ -110,6 +110,58 @@ def test_chargeback_counts_for_the_day_of_its_transaction(monkeypatch, name, ske
         assert paths == (lost_paths if sketch_size >= 1000 else [])
 
 
+DELAYS = {
+    "none": lambda generator, size: np.zeros(size, int),
+    "a week": lambda generator, size: np.full(size, 7),
+    "rarely none": lambda generator, size: (generator.random(size) > 0.08) * 10,
+    "beyond the window": lambda generator, size: generator.lognormal(3, 0.6, size).astype(int),
+}
+CHARGEBACK_PATHS = ["day={}/cases.csv", "day={}/rows.csv", "day=29/cases.csv", "cases.csv"]
+
+
+def list_delayed_faults(seed, draw_delays, path_format, stopped_days=()):
+    """The window has 30 days. Chargebacks arrive on business days, except on `stopped_days`."""
+    generator, keys = np.random.default_rng(seed), defaultdict(lambda: ([], []))
+    for day in range(-40 if "{}" in path_format else 0, 30):
+        day_keys, arrivals = generator.random(2000), day + draw_delays(generator, 100)
+        if day >= 0:
+            keys[f"day={day}/rows.csv"][1].extend(day_keys)
+        arrivals += np.array([0, 0, 0, 0, 0, 2, 1])[(arrivals + seed) % 7]
+        for key, arrival in zip(day_keys, arrivals.tolist(), strict=False):
+            if 0 <= arrival < 30 and arrival not in stopped_days:
+                keys[path_format.format(arrival)][0].append(key)
+    sketches = {path: create_sketch(*classes) for path, classes in keys.items()}
+    counts = {path: (len(s.fraud_keys), s.legitimate_count) for path, s in sketches.items()}
+    return list_unlabelled_paths(counts, sketches)
+
+
+@pytest.mark.parametrize("path_format", CHARGEBACK_PATHS)
+@pytest.mark.parametrize("name", DELAYS)
+def test_days_with_pending_chargebacks_are_used(name, path_format):
+    assert not any(list_delayed_faults(seed, DELAYS[name], path_format) for seed in range(7))
+
+
+@pytest.mark.parametrize("path_format", CHARGEBACK_PATHS[:2])
+@pytest.mark.parametrize("stopped_days", [range(10, 15), range(25, 30)])
+def test_days_of_a_stopped_chargeback_feed_are_left_out(path_format, stopped_days):
+    for seed in range(7):
+        paths = list_delayed_faults(seed, DELAYS["none"], path_format, stopped_days)
+        assert {f"day={day}/rows.csv" for day in stopped_days[:3]} <= set(paths)
+
+
+@pytest.mark.parametrize("total", [0, 10**7, 10**8])
+def test_trimmed_sketch_of_a_small_file_may_be_empty(total):
+    """`total` is the member's count of IDs, for which the cache trims each sketch."""
+    generator, sketches = np.random.default_rng(0), {}
+    for day in range(12):
+        keys = generator.random(30_000)
+        sketches[f"day={day}/rows.csv"] = create_sketch([], keys)
+        sketches[f"day={day}/cases.csv"] = create_sketch(keys[: 0 if day == 5 else 900], [0.99])
+    counts = {path: (len(s.fraud_keys), s.legitimate_count) for path, s in sketches.items()}
+    trimmed = {path: sketch.trim_keys(total) for path, sketch in sketches.items()}
+    assert list_unlabelled_paths(counts, trimmed) == ["day=5/rows.csv", "day=5/cases.csv"]
+
+
 def test_member_keeps_days_whose_chargebacks_arrive_in_a_later_file(tmp_path):
     bank, tables = WindowBank(tmp_path, day_count=0), {}
     bank.spec = replace(bank.spec, id_column="id")

@@ -1,9 +1,10 @@
 """A day whose labels are inverted, or whose column is negated, does not train.
 
 Invariant: only whole days are left out, and only if several other days of the member differ. A
-file of fraud cases or of refunds can look reversed, but its day also has ordinary transactions.
+file of fraud cases or of refunds can look reversed, but it is small or its day has other files.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 
 import numpy as np
@@ -14,7 +15,7 @@ from fedauc.data.partitions.samples import Partition
 from fedauc.member.count_findings import MIN_EXCESS_FRAUD_COUNT, VOLUME_FACTOR
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_finding import PartitionFinding
-from fedauc.member.unlabelled_days import MIN_OTHER_DAY_COUNT, parse_day
+from fedauc.member.unlabelled_days import MIN_OTHER_DAY_COUNT, Day, parse_day
 from fedauc.protocol.data_report import DataFinding
 
 MAX_MAGNITUDE_FACTOR = 3.0  # Between a negated column's median and the table's.
@@ -26,13 +27,22 @@ _CENTRAL_QUANTILES = slice(QUANTILES.start + 2, QUANTILES.stop - 2)
 def select_whole_days(
     suspects: Collection[Partition], partitions: Sequence[Partition]
 ) -> list[Partition]:
-    """Return the dated `suspects` whose day has no other file of mostly legitimate rows."""
-    ordinary = (item for item in partitions if item.row_counts[0] < item.row_counts[1])
-    other_days = {parse_day(item.path) for item in ordinary if item not in suspects}
-    if len(other_days - {()}) < MIN_OTHER_DAY_COUNT:
+    """Return the dated `suspects` that have a day's volume, on days without an ordinary file."""
+    days = {item: day for item in partitions if (day := parse_day(item.path))}
+    suspect_sizes, other_sizes = Counter[Day](), Counter[Day]()
+    for item, day in days.items():
+        if item in suspects:
+            suspect_sizes[day] += sum(item.row_counts)
+        elif item.row_counts[0] < item.row_counts[1]:
+            other_sizes[day] += sum(item.row_counts)
+    if len(other_sizes) < MIN_OTHER_DAY_COUNT:
         return []
-    days = {item: parse_day(item.path) for item in partitions if item in suspects}
-    return [item for item, day in days.items() if day and day not in other_days]
+    min_size = np.median(list(other_sizes.values())) / VOLUME_FACTOR
+    return [
+        item
+        for item, day in days.items()
+        if item in suspects and day not in other_sizes and suspect_sizes[day] >= min_size
+    ]
 
 
 def is_negated(values: Values, holdout_values: Values) -> bool:
@@ -49,19 +59,17 @@ def is_negated(values: Values, holdout_values: Values) -> bool:
 
 
 def check_inverted_labels(entries: Sequence[CacheEntry]) -> Iterator[PartitionFinding]:
-    """Such a file has a day's volume, and each class resembles the other one of the other days."""
+    """In such a file, each class resembles the other one of the other days."""
     others = [item for item in entries if np.less(*item.partition.row_counts)]
     if len(others) in (0, len(entries)):
         return
-    usual_size = np.median([sum(item.partition.row_counts) for item in others])
-    min_fraud_count = max(usual_size / VOLUME_FACTOR, MIN_EXCESS_FRAUD_COUNT)
     usual = np.ma.masked_invalid([_get_quantiles(item) for item in others]).mean(axis=0)
     fraud, legitimate = usual
     spreads = np.ma.masked_equal(usual.ptp(axis=(0, 2)), 0)[:, None]
     direction, suspects = (fraud - legitimate) / spreads, set()
     for entry in entries:
         fraud_count, legitimate_count = entry.partition.row_counts
-        if fraud_count >= max(min_fraud_count, legitimate_count):
+        if fraud_count >= max(MIN_EXCESS_FRAUD_COUNT, legitimate_count):
             offsets = (np.ma.masked_invalid(_get_quantiles(entry)) - legitimate) / spreads
             positions = ((offsets * direction).sum(axis=(1, 2)) / (direction**2).sum()).filled(
                 np.nan
