@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fedauc.api import extend_consent
 from fedauc.data.errors import DataError
+from fedauc.data.features.spec import CategoricalFeature
 from fedauc.data.features.split import SplitRule
 from fedauc.deployment.config import ReplicaAddress, load_member_config
 from fedauc.deployment.provisioning import create_deployment, enroll_members
@@ -117,6 +118,19 @@ def test_withdrawn_key_column_is_not_read_again(keyed_bank, role):
     assert not bank.loader._cache.request.list_key_columns()
     assert not is_accepted(bank)
     assert "birth_date" not in (bank.directory / CONSENT_FILE).read_text()
+
+
+@pytest.mark.parametrize("role", KEY_ROLES)
+def test_key_column_needs_consent_even_as_an_optional_feature(keyed_bank, role):
+    bank, columns = keyed_bank, keyed_bank.spec.column_names
+    features = (*bank.spec.features, CategoricalFeature("birth_date", ("1980-01-01",)))
+    spec = replace(bank.spec, features=features, optional_columns=("birth_date",))
+    bank.spec = name_key_column(spec, role, "birth_date")
+    assert is_accepted(bank)
+    save_consent(bank.directory, Consent(label="label", columns=columns))
+    assert not is_accepted(bank)
+    bank.spec = spec
+    assert is_accepted(bank)
 
 
 def test_withheld_column_is_a_new_finding_in_the_first_job_of_each_withdrawal(bank):

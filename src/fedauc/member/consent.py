@@ -81,7 +81,8 @@ class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
         return [] if self.columns is None else _exclude_names(columns, self.columns)
 
     def _list_refused_keys(self, request: ColumnRequest) -> list[str]:
-        keys = request.list_key_columns()
+        # A key cannot be withheld, so it needs consent even if it is an optional feature.
+        keys = msgspec.structs.replace(request, columns=()).list_key_columns()
         if self.columns is None:  # Only an `id_column` that the owner has written restricts a key.
             keys = [request.id_column] if request.id_column and self.id_column else []
         return _exclude_names(keys, filter(None, [self.id_column, *(self.columns or ())]))
