@@ -68,7 +68,9 @@ def test_job_whose_columns_are_all_optional_gets_no_rules(consortium):
     names = tuple("abcdefgh")
     features = tuple(NumericFeature(name, (0, 1), (0, 1)) for name in names)
     optional = dataclasses.replace(consortium, spec=FeatureSpec(features, optional_columns=names))
-    assert not any(result.snapshot.rule_count for result in run_rounds(optional, SETTINGS))
+    # A stage without columns has a count of 0, and its screen removes honest members' weights.
+    rule_counts = [result.snapshot.rule_count for result in run_rounds(optional, SETTINGS)]
+    assert rule_counts == [None] * SETTINGS.rounds
 
 
 def test_network_stage_equals_a_job_without_boosting(consortium, results):
