@@ -24,6 +24,17 @@ def test_inverted_day_without_a_date_is_not_used(tmp_path):
     assert bank.count_excluded_rows(tables) == ROW_COUNT
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the older days look negated")
+def test_days_before_a_rising_column_reaches_zero_are_used(tmp_path):
+    def set_range(low, high):
+        return lambda columns: {"risk": bank.generator.uniform(low, high, len(columns["label"]))}
+
+    bank = WindowBank(tmp_path, day_count=0)
+    bank.fit_spec(set_range(0, 7))
+    tables = {f"day-{day}": bank.draw_table(set_range(day - 7, day - 6)) for day in range(14)}
+    assert bank.count_excluded_rows(tables) == 0
+
+
 def create_consortium(lost_count):
     """The first member alone has the second fraud pattern, and loses `lost_count` of its labels."""
     generator = np.random.default_rng(0)

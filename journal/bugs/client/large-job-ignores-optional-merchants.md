@@ -9,5 +9,6 @@
   used only through lookup weights or rules.
 - **Rejected:** weights for the optional columns alone. Members of 0.5.0 could not read such a model.
 - **Cost:** such a job has the buckets of a small job in all columns, until a cold start without the optional column.
+  On `card_window --rows 1200000 --members 30 --seed 21` with an optional `currency`, one run had a test AUC of .9438 and a recall of .348, against .9447 and .366 without the fix.
 - **Tests:** `test_job_keeps_lookup_weights_unless_its_rules_can_replace_them`, `test_warm_start_with_an_optional_merchant_gets_lookup_weights`,
   `test_used_columns_are_those_that_change_the_score`.
