@@ -23,7 +23,8 @@ def write_crashed_log(log_directory, entries):
             operation()
 
 
-def test_replica_exports_the_version_of_its_last_entry(tmp_path, caplog):
+def test_replica_exports_no_version_that_a_later_leader_can_replace(tmp_path):
+    """The log is the same whether or not a majority has stored version 3."""
     with open_runbook(tmp_path) as runbook:
         runbook.run_job(round_count=3)
         runbook.kill_replicas(*runbook.directories)
@@ -36,5 +37,4 @@ def test_replica_exports_the_version_of_its_last_entry(tmp_path, caplog):
     for version in 2, 3:
         with suppress(FedaucError):
             versions.append(read_replica_model(tmp_path / "crashed", version, "default").version)
-    assert versions == [2, 3]
-    assert [record.args[1] for record in caplog.records if "committed" in record.msg] == [3]
+    assert versions == [2]

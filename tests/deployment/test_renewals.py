@@ -15,6 +15,7 @@ from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import create_deployment, enroll_applicants
 from fedauc.deployment.renewals import sign_renewals
 from fedauc.deployment.roster import edit_roster, load_roster, mark_replaced, mark_revoked
+from fedauc.files import write_private_file
 from fedauc.member.renewal import install_certificate, prepare_renewal
 from fedauc.pki.allowlist import Allowlist, create_key_change, create_revocation
 from fedauc.pki.authority import (
@@ -152,10 +153,29 @@ def test_next_key_from_before_a_revocation_is_neither_requested_nor_installed(op
     assert renew_member(operator, credentials)
 
 
-def test_next_key_that_names_no_requester_is_replaced(operator):
-    credentials, key = enroll_bank(operator), generate_key()
-    (credentials.directory / "next-key.pem").write_bytes(encode_key(key))
-    assert prepare_renewal(credentials).public_key != encode_public_key(key.public_key())
+def test_next_key_that_names_no_requester_is_replaced_after_a_revocation(operator):
+    key = generate_key()
+    (enroll_bank(operator).directory / "next-key.pem").write_bytes(encode_key(key))
+    mark_revoked(operator, "member", "bank")
+    assert prepare_renewal(enroll_bank(operator)).public_key != encode_public_key(key.public_key())
+
+
+@pytest.mark.parametrize("is_manual", [False, True])
+def test_upgraded_member_keeps_the_key_of_an_undelivered_renewal(operator, is_manual):
+    directory = enroll_bank(operator).directory.rename(operator.parent / "bank")
+    key = generate_key()
+    write_private_file(directory / "next-key.pem", encode_key(key))  # As 0.5.0 writes it.
+    request = create_renewal_request(Credentials(directory).get_pem_files(), key)
+    certificate = sign_renewals(operator, {"bank": request})["bank"]
+    prepare_renewal(Credentials(directory))
+    if is_manual:
+        enroll_applicants(operator.parent, [Applicant("member", "bank")])
+        shutil.copy(operator.parent / "members/bank/certificate.pem", directory)
+    else:
+        install_certificate(Credentials(directory), certificate)
+    keys = [decode_key(path.read_bytes()) for path in directory.glob("*key.pem")]
+    assert encode_key(key) in map(encode_key, keys)
+    assert Credentials(directory).get_pem_files().key == encode_key(key)
 
 
 @pytest.mark.parametrize("seed", range(30))

@@ -7,9 +7,9 @@ version at none of them.
 
 **Cause.** The export stopped at the stored commit index, which a replica saves only when it is idle.
 
-**Fix.** A named version is also searched beyond that index. One replica cannot tell whether such an entry is committed, so
-the command warns. Without `--version`, it reads only known commits, as before.
+**Status.** Open. Reading beyond that index, with a warning, [exported a discarded version](export-wrote-a-discarded-version.md),
+and was undone.
 
 **Rejected.** Syncing the commit index before each report, which adds a sync to every round.
 
-**Test.** tests/client/test_export_after_crash.py.
+**Test.** tests/known_issues/test_offline_export.py, an expected failure.

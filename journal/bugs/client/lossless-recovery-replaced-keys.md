@@ -9,5 +9,8 @@ intact logs, its current key was refused for good.
 
 **Fix.** It does so exactly when the plan warns of a loss, which now includes an archive that the last generation did not write.
 
+**Cost.** Old copies of most replicas' whole directories look like intact logs. After their recovery, a key whose replacement the
+roster has not learned is admitted until its successor connects. That fault is outside the fault model, and the symptom was within it.
+
 **Test.** `test_recovery_with_intact_logs_keeps_a_key_whose_successor_has_not_connected` in
 tests/coordinator/procedures/test_change_checks.py.

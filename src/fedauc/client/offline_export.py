@@ -3,10 +3,8 @@
 Both replay the log up to that version, so they check the same digest chain as a replica does.
 """
 
-import logging
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 from typing import cast
@@ -28,35 +26,20 @@ from fedauc.rounds.state.replicated_state import ClusterState, NotFoundError
 
 ARCHIVE_REQUEST_COUNT = 16  # Concurrent ones.
 
-logger = logging.getLogger(__name__)
-
 
 def read_replica_model(directory: Path, version: int | None, model_name: str) -> TrainedModel:
     """`version=None` selects the version that this replica last knew as promoted.
 
-    A replica stores its commit index late, so a crash can leave a confirmed `version` beyond it.
+    Entries beyond `commit_index` are not read, because a later leader can have replaced them.
     """
     log = open_log_read_only(directory / "log")
-
-    def read_model(last_index: int) -> TrainedModel:
-        entries = map(log.read_entry, range(1, last_index + 1))
-        return _read_model(entries, log.read_entry, version, model_name)
-
-    with suppress(NotFoundError):
-        return read_model(log.commit_index)
+    entries = map(log.read_entry, range(1, log.commit_index + 1))
     try:
-        model = read_model(log.last_index if version else log.commit_index)
+        return _read_model(entries, log.read_entry, version, model_name)
     except NotFoundError as error:
         raise NotFoundError(
             f"{directory}: {error}. Another replica or the archive may know of later commits"
         ) from error
-    logger.warning(
-        "%s does not know that version %d is committed. Unless the cluster has reported it, it may "
-        "still be discarded",
-        directory,
-        model.version,
-    )
-    return model
 
 
 def read_archived_model(url: str, version: int | None, model_name: str) -> TrainedModel:

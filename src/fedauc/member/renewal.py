@@ -123,7 +123,12 @@ def _find_requested_key(credentials: Credentials) -> PrivateKey | None:
     mode = (credentials.directory / KEY_FILE).lstat().st_mode
     is_writable = credentials.state_directory == credentials.directory and mode & stat.S_IWUSR
     if is_writable and not stat.S_ISLNK(mode):
-        return _read_next_key(credentials, _encode_requester(credentials))
+        key = _read_next_key(credentials, _encode_requester(credentials))
+        if key or credentials.identity.replaced_tokens:
+            return key
+        # A file of 0.5.0 names no requester, and the authority may already have certified its key.
+        # The current key is the name's first, so no other key can have created that file.
+        return _read_next_key(credentials, b"-----BEGIN")
     return decode_key(credentials.get_pem_files().key)
 
 
