@@ -63,3 +63,13 @@ def test_recovery_from_an_outdated_replica_loses_no_entry():
     cluster.recover_replicas([stale_id])
     cluster.disable_invariant_checks()
     assert_entry_is_kept(cluster, index, [stale_id])
+
+
+def test_restore_from_a_copy_loses_no_later_entry():
+    cluster = ScriptedCluster(3, archive_url="")
+    backup = cluster.copy_directory(0)
+    index = cluster.commit_entry(b"confirmed")
+    cluster.stop_machines(range(3))
+    machine_indexes = cluster.restore_backup(backup, range(3))
+    cluster.disable_invariant_checks()
+    assert_entry_is_kept(cluster, index, machine_indexes)
