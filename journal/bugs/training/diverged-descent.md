@@ -21,7 +21,7 @@ The network's test AUC and recall at 0.1%. Seeds 2 and 4 were used to choose the
 Four seeds of `instant_scams --members 50 --seed 21` were identical.
 
 - **Not adopted:** restarting from the selected version, which needs a second mechanism and wastes the rounds between the divergence and the plateau.
-- **Cost:** one rejected round in such a job. A pattern that the held-out table lacks may be learned in smaller steps, which was not measured.
+- **Cost:** one rejected round in such a job. The limit [ends with the first rejection](strict-descent-stops-a-new-pattern.md).
 - **The other miss,** a [job that discarded its rules](../../decisions/window-timing.md), also had a weak network. It ran before the
   [boosting stage's divergence](../../decisions/absent-members-in-rules.md#a-test-in-every-round) was fixed, and before a stage could return to its best version. That would explain
   it, but its files are gone, so this is not shown.

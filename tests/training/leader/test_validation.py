@@ -191,3 +191,18 @@ def test_only_the_descent_of_a_large_job_is_validated_strictly(monkeypatch, is_l
     monkeypatch.setattr("fedauc.training.engine.select_hyperparameters", lambda *_: hyperparameters)
     list(run_rounds(CONSORTIUM, SETTINGS))
     assert flags == [is_large] * 10 + [False] * 4
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_strict_validation_ends_with_the_first_rejection(monkeypatch, resumes):
+    """As with a pattern that only members hold, each step from the third has a small loss."""
+    validate_step = Validator.validate_step
+
+    def reject_strict_steps(self, version, weights, prefers_newest, is_strict=False):
+        is_rejected = is_strict and version >= 3
+        return not is_rejected and validate_step(self, version, weights, prefers_newest)
+
+    monkeypatch.setattr(Validator, "validate_step", reject_strict_steps)
+    monkeypatch.setattr("fedauc.training.engine.select_hyperparameters", lambda *_: LARGE_JOB)
+    results = run_rounds(CONSORTIUM, SETTINGS, resumes=resumes)
+    assert [item.version for item in results if item.snapshot.validation.is_step_rejected] == [3]

@@ -65,6 +65,7 @@ class LearnerState(msgspec.Struct):
     synthetic_anchor: bytes | None = None
     has_absent_holders: bool = False  # In the last round of a job with an anchor.
     l1_factor: float = 1.0
+    has_rejected_step: bool = False
 
 
 class Step(NamedTuple):
@@ -137,6 +138,7 @@ class Learner:
         if self._anchor == b"":
             self._anchor = encode_anchor(full_model, average, rows.unlabelled)
         self._empty_round_count = state.empty_round_count
+        self._has_rejected_step = state.has_rejected_step
         self._slow_members, self._l1_factor = state.slow_members, state.l1_factor
         self._plan, self._has_absent_holders = plan, state.has_absent_holders
         self._synthetic_anchor = SyntheticAnchor(plan, rows, state.synthetic_anchor)
@@ -156,6 +158,7 @@ class Learner:
             self._synthetic_anchor.state,
             self._has_absent_holders,
             self._l1_factor,
+            self._has_rejected_step,
         )
 
     def compute_noise(self, rare_row_count: float) -> Noise:
@@ -237,11 +240,14 @@ class Learner:
             # Earlier versions lack the slow members' rows, or had too little regularization.
             prefers_newest = has_slow_members or self._l1_factor > 1
             is_descent = not self._is_refinement(round_index)
-            is_strict = is_descent and self._hyperparameters.has_strict_descent
+            # One rejection damps a divergence. Further losses may be the cost of a pattern that
+            # the validation rows lack, and rejecting them too would stop the descent.
+            is_strict = self._hyperparameters.has_strict_descent and not self._has_rejected_step
             if validator and not validator.validate_step(
-                version, state.average, prefers_newest, is_strict
+                version, state.average, prefers_newest, is_strict and is_descent
             ):
                 state, is_rejected = self.optimizer.reject_step(self.optimizer_state), True
+                self._has_rejected_step = True
             elif validator and is_sweep:
                 validator.restart_selection(version)
             # Members whose legitimate rows outrank their fraud rows contradict the parent.
