@@ -28,6 +28,23 @@ def test_proxy_of_a_host(monkeypatch, value, host, expected):
     assert find_environment_proxy(host) == expected
 
 
+@pytest.mark.parametrize(
+    ("entries", "host", "is_excluded"),
+    [
+        ("a.invalid, 192.0.2.0/24", "192.0.2.7", True),
+        ("192.0.2.1/24", "192.0.2.7", True),
+        ("2001:db8::/32", "2001:db8::1", True),
+        ("localhost, *", "a.invalid", True),
+        ("192.0.2.0/25,::/0,a/b,", "192.0.2.200", False),
+        ("0.0.0.0/0", "a.invalid", False),
+    ],
+)
+def test_no_proxy_may_list_networks_and_a_wildcard(monkeypatch, entries, host, is_excluded):
+    monkeypatch.setenv("HTTPS_PROXY", "http://proxy:3128")
+    monkeypatch.setenv("NO_PROXY", entries)
+    assert (find_environment_proxy(host) is None) == is_excluded
+
+
 @pytest.mark.parametrize("value", ["socks5://user:secret@proxy:1080", "http://user:secret"])
 def test_error_of_an_invalid_proxy_omits_its_password(monkeypatch, value):
     monkeypatch.setenv("HTTPS_PROXY", value)
