@@ -41,3 +41,16 @@ def test_last_row_of_sums_must_be_declared(tmp_path, monkeypatch, seed):
 
 def test_sum_of_few_rows_is_data(tmp_path):
     assert count_rows(tmp_path / "rows.csv", [[1, 1, 0], [2, 1, 1], [3, 2, 1]]) == 3
+
+
+@pytest.mark.parametrize("chunk_bytes", [50, 1 << 20])
+@pytest.mark.parametrize("max_magnitude", [1, 5])
+def test_signed_integer_that_is_a_sum_by_chance_is_data(
+    tmp_path, monkeypatch, chunk_bytes, max_magnitude
+):
+    monkeypatch.setattr(parsing, "CHUNK_BYTES", chunk_bytes)
+    generator = np.random.default_rng(0)
+    values = generator.integers(1, max_magnitude + 1, 50)
+    values = [*generator.permutation(np.r_[values, -values, values[0]]), values[0]]
+    rows = [[generator.lognormal(3), value, 0] for value in values]
+    assert count_rows(tmp_path / "rows.csv", rows) == len(rows)
