@@ -6,7 +6,9 @@ import json
 import os
 import re
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import UTC, date, datetime
 from decimal import Decimal
 from pathlib import Path
@@ -24,7 +26,7 @@ from fedauc.data.partitions.loading import count_member_rows
 from fedauc.data.storage import base
 from fedauc.data.storage.base import StorageError
 from fedauc.data.storage.sources import scan_source
-from fedauc.data.tables import reading
+from fedauc.data.tables import parquet_reading, reading
 from fedauc.data.tables.reading import Dataset
 from fedauc.errors import describe_error
 from fedauc.member import partition_cache
@@ -240,6 +242,46 @@ def test_failed_range_is_a_failure_of_the_store(directory, proxy, monkeypatch, i
         )
         with pytest.raises(StorageError):
             read_rows(directory.source)
+
+
+@for_kinds(["s3"])
+def test_columns_of_a_large_object_are_read_concurrently(directory, proxy, monkeypatch):
+    monkeypatch.setattr(base, "MAX_DOWNLOAD_BYTES", 0)
+    monkeypatch.setattr(parquet_reading, "_MIN_THREADED_ROWS", 0)
+    directory.write_file("rows.parquet", create_rows(*range(100)))
+    (table,), barrier = Dataset(directory.source, []).tables, threading.Barrier(2, timeout=30)
+
+    def wait_for_other_column(request):
+        with suppress(threading.BrokenBarrierError):
+            if request.method == "GET":
+                barrier.wait()
+
+    proxy.refuse_request, cpu_count = wait_for_other_column, pa.cpu_count()
+    pa.set_cpu_count(2)
+    try:
+        assert sum(map(len, table.read_batches(Selection(["id", "label"])))) == 100
+    finally:
+        pa.set_cpu_count(cpu_count)
+    assert not barrier.broken
+
+
+@for_kinds(["s3"])
+@pytest.mark.parametrize("row_group_size", [1500, 5000])  # Only the latter is read as a dictionary.
+def test_read_resumes_at_the_row_of_a_failed_range(directory, proxy, monkeypatch, row_group_size):
+    monkeypatch.setattr(base, "MAX_DOWNLOAD_BYTES", 0)
+    monkeypatch.setattr(reading, "BATCH_ROW_COUNT", 700)
+    table = pa.table({"id": pa.array(range(10_000)).cast(pa.string())})
+    pq.write_table(table, stream := pa.BufferOutputStream(), row_group_size=row_group_size)
+    directory.objects.put("rows.parquet", stream.getvalue().to_pybytes())
+    assert read_rows(directory.source) == list(range(10_000))
+    for index in range(len(list_data_downloads(proxy))):
+        proxy.exchanges.clear()
+        proxy.change_response = fail_requests(
+            lambda item, index=index: (
+                item.is_download and index <= len(list_data_downloads(proxy)) < index + 4
+            )
+        )
+        assert read_rows(directory.source) == list(range(10_000))
 
 
 def write_version(directory, name, is_parquet, version):

@@ -45,6 +45,13 @@ class SourceFile(ABC):
     @abstractmethod
     def open(self) -> pa.NativeFile: ...
 
+    def open_concurrent(self) -> pa.NativeFile:
+        """Like `open`, but several threads can read at once.
+
+        A read may raise `OSError` for a failure of the store, so repeat a failed one with `open`.
+        """
+        return self.open()
+
     @abstractmethod
     def read_revision(self) -> Revision:
         """Costs no request. Two writes in quick succession may give one revision."""

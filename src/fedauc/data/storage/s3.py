@@ -195,6 +195,10 @@ class S3Object(SourceFile):
             return pa.BufferReader(self.content)
         return pa.PythonFile(_RangeReader(self.store, self._open_object()), "r")
 
+    def open_concurrent(self) -> pa.NativeFile:
+        """Arrow serializes the reads of a `PythonFile`."""
+        return self._open_object() if self.content is None else self.open()
+
     def read_revision(self) -> Revision:
         return self.revision
 

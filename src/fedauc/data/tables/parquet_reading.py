@@ -2,7 +2,8 @@
 
 import math
 from bisect import bisect_right
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
+from functools import partial
 from itertools import accumulate
 
 import pyarrow as pa
@@ -125,9 +126,27 @@ class ParquetReader:
         int96_unit: str = "ns",
         first_row: int = 0,
     ) -> Iterator[pa.RecordBatch]:
+        """After an error, resume with `open`, which retries a range or raises the right error."""
+        read_rows = partial(self._read_rows, names, batch_row_count, dictionary_columns, int96_unit)
+        try:
+            for cells in read_rows(self._file.open_concurrent, first_row):
+                first_row += len(cells)
+                yield cells
+        except (OSError, pa.ArrowException):
+            yield from read_rows(self._file.open, first_row)
+
+    def _read_rows(
+        self,
+        names: Sequence[str],
+        batch_row_count: int,
+        dictionary_columns: Collection[str],
+        int96_unit: str,
+        open_file: Callable[[], pa.NativeFile],
+        first_row: int,
+    ) -> Iterator[pa.RecordBatch]:
         buffer_bytes = self._file.buffer_bytes // math.ceil(len(names) / _BUFFERED_COLUMN_COUNT)
         with (
-            self._file.open() as source,
+            open_file() as source,
             pq.ParquetFile(
                 source,
                 metadata=self.metadata,
