@@ -1,5 +1,7 @@
 """No declared key shows that two rows are related: journal/decisions/trained-row-record.md."""
 
+from zoneinfo import ZoneInfo
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -20,6 +22,7 @@ from testing.split_tables import (
     write_daily_files,
     write_table,
 )
+from tests.data.splitting.test_reserved_days import ZONE_PATTERNS, format_times
 
 CARD_DAY = create_card_day(0, 0, 600, 3000).drop_null()
 
@@ -69,3 +72,12 @@ def test_late_chargeback_adds_no_legitimate_row_in_a_split_by_directories(tmp_pa
         write_daily_files(path, table.filter(table["label"]), "b.parquet", delay_days)
         counts.append(load_member_rows(path, spec, "label", (10**5, 10**5), 0).row_counts[1])
     assert counts[0] == counts[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table keeps its spelled days")
+def test_table_with_named_zones_reserves_the_days_of_members_in_utc(tmp_path):
+    settings = {"id_column": ID_COLUMN, "has_member_rows": True, "reference_fraction": 0.75}
+    table = create_window(0, 20)
+    zoned_table = format_times(table, ZONE_PATTERNS["java"], ZoneInfo("America/New_York"))
+    zoned, typed = (read_table(tmp_path, item, **settings) for item in (zoned_table, table))
+    assert (mark_parts(zoned)[0] == mark_parts(typed)[0]).all()

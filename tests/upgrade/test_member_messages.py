@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.data.features.spec import CategoricalFeature
+from fedauc.data.features.split import Split, SplitRule
 from fedauc.masking.codec import UpdateCodec
 from fedauc.member.promoted_model import ModelFile, PromotionFollower
 from fedauc.protocol import member_messages as messages
@@ -122,17 +123,27 @@ def test_no_struct_has_positional_fields(message_type):
 def test_rules_that_only_match_further_spellings_are_ignorable():
     model = decode_stored_model(list_messages(PromotedModel)[-1].data)
     feature = CategoricalFeature("name", ("a",), bucket_count=4)
-    old_spec = replace(model.feature_spec, features=(feature,), split=None)
+    rule = SplitRule((), None, 0.75, time_column="time")
+    old_spec = replace(
+        model.feature_spec, features=(feature,), split=Split((rule,)), member_rule=rule
+    )
     spec = replace(old_spec, features=(replace(feature, key_form="NFKC"),), expands_float_ids=True)
+    rule = replace(rule, reads_zone_names=True)
+    spec = replace(spec, split=Split((rule,)), member_rule=rule)
     old_fields = msgspec.msgpack.decode(messages.encode_message(old_spec))
     del old_fields["expands_float_ids"]
-    for old, data in [
-        (old_fields, zstandard.decompress(compress_spec(spec))),
+    for old, data, omitted_fields in [
+        (
+            old_fields | {"split": None},
+            zstandard.decompress(compress_spec(spec)),
+            {"split.rules.reads_zone_names"},
+        ),
         (
             msgspec.msgpack.decode(messages.encode_message(model)) | {"feature_spec": old_fields},
             encode_stored_model(replace(model, feature_spec=spec)),
+            set(),
         ),
     ]:
         fields = msgspec.msgpack.decode(data)
         ignorable_fields = set(fields.pop(IGNORABLE_FIELDS_KEY))
-        assert set(find_added_fields(old, fields)) == ignorable_fields
+        assert set(find_added_fields(old, fields)) == ignorable_fields - omitted_fields

@@ -10,6 +10,6 @@
   other order is left out with a finding. Of two columns with one range, the one inside the files is the key.
 - **Rejected:** changing the key of a model whose members already apply the directory's date. They may lack the other
   column, or the consent to it. That case stays a known issue, with tables that have no other date.
-- **Cost:** rows with such zones can change their part once. The check of trained rows then starts the job cold. A file
-  whose days are all up to 12 cannot show its order.
+- **Cost:** a file whose days are all up to 12 cannot show its order. The zones count only if the table has none:
+  see [the table's zones](zone-names-move-stored-days.md).
 - **Tests:** `tests/data/splitting/test_reserved_days.py`, `tests/data/encoding/test_days.py`.

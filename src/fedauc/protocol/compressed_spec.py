@@ -9,7 +9,12 @@ from fedauc.wire import decode_strictly, encode_instruction
 
 MAX_SPEC_BYTES = 32 << 20
 # These only match further spellings, so a release without them still reads the held-out table's.
-IGNORABLE_SPEC_FIELDS = "expands_float_ids", "features.key_form"
+IGNORABLE_SPEC_FIELDS = (
+    "expands_float_ids",
+    "features.key_form",
+    "member_rule.reads_zone_names",
+    "split.rules.reads_zone_names",
+)
 
 
 class InvalidSpecError(FedaucError):

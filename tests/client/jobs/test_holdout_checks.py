@@ -11,7 +11,9 @@ from msgspec import structs
 from fedauc.api import JobSpec, predict_table
 from fedauc.client.jobs.baseline import score_baseline
 from fedauc.client.jobs.check import check_job
+from fedauc.client.jobs.holdout_checks import list_column_findings
 from fedauc.client.jobs.submission import create_request, read_job_holdout
+from fedauc.data.features.spec import FeatureSettings
 from fedauc.training.holdout.parts import compute_report_mask
 from testing.split_tables import FIRST_DAY, set_column
 from testing.table_corruptions import CORRUPTIONS, corrupt_table
@@ -82,6 +84,20 @@ def test_emptied_column_is_refused_however_sparse_it_was(tmp_path, values, prese
     assert not check_job(spec, accepted, accepted).has_fault
 
 
+@pytest.mark.parametrize("first_row", [100, 1000, 2000, 3000])
+def test_unchanged_sparse_column_keeps_its_declared_type(tmp_path, first_row):
+    """Without the declaration, the column would be an identifier."""
+    table, path = create_table(0, 3000, 20_000), tmp_path / "holdout.parquet"
+    model = create_models(table, path)[0]
+    cells = [None] * len(table)
+    cells[first_row : first_row + 45] = [f"R{max(index, 10)}" for index in range(45)]
+    pq.write_table(set_column(table, "referrer_id", cells), path)
+    spec = JobSpec(holdout=str(path), features=FeatureSettings(categorical=("referrer_id",)))
+    model = structs.replace(model, feature_spec=read_job_holdout(spec, None).spec)
+    assert "referrer_id" in model.feature_spec.column_names
+    assert not list_column_findings(model, read_job_holdout(spec, model, model), [])
+
+
 @pytest.mark.parametrize("wrong_day_count", [1, 2, 7])
 @pytest.mark.parametrize(("wrong_count", "has_fault"), [(70, False), (170, True)])
 def test_wrong_labels_count_alike_on_one_day_and_on_all(
@@ -131,6 +147,18 @@ def test_column_that_only_the_newest_days_have_is_found(tmp_path, values, day_co
     pq.write_table(table, path := tmp_path / "holdout.parquet")
     findings = check_job(JobSpec(holdout=str(path))).findings
     assert [(item.column, item.is_fault) for item in findings] == [("new", False)] * is_found
+
+
+@pytest.mark.parametrize("order", ["ascending", "descending"])
+def test_sorted_table_has_no_recent_column(tmp_path, order):
+    table = create_table(0, 1000, 27_000)
+    days, generator = np.arange(len(table)) % 14, np.random.default_rng(0)
+    is_missing = generator.random(len(table)) < 0.7
+    cells = pa.array(generator.normal(size=len(table)), mask=is_missing)
+    table = set_column(set_column(table, "event_time", FIRST_DAY + days * 86_400), "cvv", cells)
+    indexes = is_missing.argsort()[:: 1 if order == "ascending" else -1]
+    pq.write_table(table.take(indexes), path := tmp_path / "holdout.parquet")
+    assert not check_job(JobSpec(holdout=str(path))).findings
 
 
 def test_table_without_the_rows_for_a_recorded_recall_is_refused(tmp_path):

@@ -22,6 +22,12 @@ from testing.split_tables import (
 
 SETTINGS = {"id_column": ID_COLUMN, "has_member_rows": True, "reference_fraction": 0.75}
 HOLDOUT_TABLE, MEMBER_TABLE = create_window(100, 20), create_window(0, 20)
+ZONE_PATTERNS = {
+    "java": "%Y-%m-%dT%H:%M:%S{offset}[America/New_York]",
+    "trino": "%Y-%m-%d %H:%M:%S.000 America/New_York",
+    "go": "%Y-%m-%d %H:%M:%S %z %Z",
+    "oracle": "%d-%b-%y %I.%M.%S.000000 %p {offset}",
+}
 
 
 def count_trained_rows(source, spec):
@@ -59,20 +65,26 @@ def test_cold_start_keeps_the_column_that_members_already_apply(tmp_path):
     assert later.member_rule == spec.member_rule
 
 
-@pytest.mark.parametrize(
-    "pattern",
-    [
-        "%Y-%m-%dT%H:%M:%S{offset}[America/New_York]",
-        "%Y-%m-%d %H:%M:%S.000 America/New_York",
-        "%Y-%m-%d %H:%M:%S %z %Z",
-        "%d-%b-%y %I.%M.%S.000000 %p {offset}",
-    ],
-    ids=["java", "trino", "go", "oracle"],
-)
+@pytest.mark.parametrize("pattern", ZONE_PATTERNS.values(), ids=ZONE_PATTERNS)
 def test_timestamp_with_a_zone_has_its_day_in_utc(tmp_path, pattern):
     spec = read_table(tmp_path, HOLDOUT_TABLE, **SETTINGS).spec
     table = format_times(MEMBER_TABLE, pattern, ZoneInfo("America/New_York"))
     assert_equal_counts_or_refusal(tmp_path, spec, table)
+
+
+@pytest.mark.parametrize("pattern", ZONE_PATTERNS.values(), ids=ZONE_PATTERNS)
+def test_table_with_named_zones_keeps_the_days_of_release_0_5(tmp_path, pattern):
+    """Its members and its stored rules give such a timestamp the day that it spells."""
+    results = []
+    for item in pattern, "%Y-%m-%d":
+        holdout_table, member_table = (
+            format_times(table, item, ZoneInfo("America/New_York"))
+            for table in (HOLDOUT_TABLE, MEMBER_TABLE)
+        )
+        holdout = read_table(tmp_path, holdout_table, **SETTINGS)
+        path = write_table(tmp_path / "member.parquet", member_table)
+        results.append((holdout.row_hashes.tolist(), count_trained_rows(path, holdout.spec)))
+    assert results[0] == results[1]
 
 
 def test_member_with_the_other_date_order_loses_no_row(tmp_path):

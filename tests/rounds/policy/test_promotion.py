@@ -290,6 +290,20 @@ def test_operators_promotion_accepts_a_difference_while_it_lasts(system):
     assert not run_job_with_findings(system, [1] * 10).is_promoted
 
 
+@pytest.mark.parametrize(
+    ("directions", "is_accepted"), [([1] * 5, True), ([0] * 10, True), ([1] * 2, False)]
+)
+def test_accepted_difference_outlasts_jobs_without_a_majority(system, directions, is_accepted):
+    """A finding has direction 0 if the member's newest file is just below its limit."""
+    assert not run_job_with_findings(system, [1] * 10, is_gross=False).is_promoted
+    promote_version(system, 5, "accept")
+    for _ in range(2):
+        assert run_job_with_findings(system, directions, is_gross=False).is_promoted
+    assert run_job_with_findings(system, [1] * 10, is_gross=False).is_promoted == is_accepted
+    assert not run_job_with_findings(system, [-1] * 10, is_gross=False).is_promoted
+    assert not run_job_with_findings(system, [1] * 10, is_gross=True).is_promoted
+
+
 @pytest.mark.parametrize(("was_gross", "is_gross"), list(product([False, True], repeat=2)))
 def test_accepted_difference_is_refused_again_once_it_becomes_gross(system, was_gross, is_gross):
     assert not run_job_with_findings(system, [1] * 10, was_gross).is_promoted

@@ -34,6 +34,7 @@ from fedauc.data.features.column_statistics import (
     find_shifts,
 )
 from fedauc.data.features.spec import (
+    TEMPORARY_REASONS,
     CategoricalFeature,
     Feature,
     FeatureSpec,
@@ -82,8 +83,12 @@ def list_column_findings(
     # Members do not read a column that a cold start has lost, so they cannot contradict the table.
     reasons = {normalize_column_name(n): text for n, text in holdout.spec.ignored_columns.items()}
     for key in sorted(current.columns.keys() & earlier.columns.keys()):
-        is_changed = key in findings or current.columns[key].distinct_count < 2
-        if reason := reasons.get(key) or (is_changed and _find_unusable_reason(holdout, key)):
+        reason = reasons.get(key, "")
+        if not reason and (key in findings or current.columns[key].distinct_count < 2):
+            reason = _find_unusable_reason(holdout, key)
+            # An unchanged sparse column also has under 2 sampled values. Its type is still valid.
+            reason = reason if key in findings or reason in TEMPORARY_REASONS else ""
+        if reason:
             text = f"column {key!r:.200} of version {model.version} is no longer usable"
             # A column of few values, such as the month, may be constant in one table. One that
             # the earlier table had lost too was accepted with that table's model.
@@ -116,7 +121,9 @@ def list_recent_columns(holdout: Holdout) -> list[DataFinding]:
     )
     if not features:
         return []
-    rows = np.sort(decode_days(holdout.row_hashes).argsort(kind="stable")[-PROFILE_ROW_COUNT:])
+    # The hashes order the rows of one day at random. The table may be sorted by channel or label.
+    order = np.lexsort((holdout.row_hashes, decode_days(holdout.row_hashes)))
+    rows = np.sort(order[-PROFILE_ROW_COUNT:])
     newest = profile_table(list(holdout.take_rows(rows)), FeatureSpec(features))
     findings = []
     for feature in features:

@@ -42,6 +42,11 @@ _ZONED_TIME = (
     r"(?:(?:GMT|UTC)?(?P<zone_hours>[+-]\d\d):?(?P<zone_minutes>\d\d)?(?:[ \[].*)?"
     r"|\[?(?P<zone_name>[A-Z][A-Za-z_]+/[\w/+-]+)\]?)\s*$"
 )
+# fedauc 0.5 read only an offset that ends the text.
+_OFFSET_TIME = (
+    r"[T ](?P<hour>\d\d?):(?P<minute>\d\d)(?::[\d.,]+)? ?(?P<half>)(?P<zone_name>)"
+    r"(?P<zone_hours>[+-]\d\d):?(?P<zone_minutes>\d\d)?\s*$"
+)
 _UNIX_SECONDS_RANGE = 1e9, 4e9  # From 2001 to 2096.
 _SECONDS_PER_DAY = 86_400
 SERIAL_DAY_RANGE = 34_700, 54_800  # The day numbers of spreadsheets, from 1995 to 2050.
@@ -57,8 +62,13 @@ def is_named_as_mutable(column: str) -> bool:
     return bool(_MUTABLE_TIME_NAME.search(normalize_column_name(column)))
 
 
-def read_days(batch: Batch, column: str, order: DateOrder | None = None) -> NDArray[np.int32]:
-    """Return each row's day since 1970, or `MISSING_DAY` if its cell is not a date."""
+def read_days(
+    batch: Batch, column: str, order: DateOrder | None = None, reads_zone_names: bool = True
+) -> NDArray[np.int32]:
+    """Return each row's day since 1970, or `MISSING_DAY` if its cell is not a date.
+
+    Without `reads_zone_names`, a text's only zone is an offset that ends it, as in fedauc 0.5.
+    """
     values = convert_to_plain_type(batch.get_column(column))
     if isinstance(values, pa.DictionaryArray):
         values = values.dictionary_decode()
@@ -77,7 +87,8 @@ def read_days(batch: Batch, column: str, order: DateOrder | None = None) -> NDAr
         fields = (pc.struct_field(matches, name) for name in ("year", "month", "day"))
         dates = pc.binary_join_element_wise(*fields, "-")
         days[rows] = _count_days(pc.strptime(dates, date_format, "s", error_is_null=True))
-    days += _compute_zone_shifts(texts, days) * (days != MISSING_DAY)
+    time_pattern = _ZONED_TIME if reads_zone_names else _OFFSET_TIME
+    days += _compute_zone_shifts(texts, days, time_pattern) * (days != MISSING_DAY)
     if len(rows := np.flatnonzero(days == MISSING_DAY)):
         numbers, (low, high) = batch.take_rows(rows).parse_numbers(column)[0], _UNIX_SECONDS_RANGE
         for unit in (1, 1e3, 1e6, 1e9):
@@ -88,9 +99,11 @@ def read_days(batch: Batch, column: str, order: DateOrder | None = None) -> NDAr
     return days
 
 
-def _compute_zone_shifts(texts: pa.Array, days: NDArray[np.int32]) -> NDArray[np.int32]:
+def _compute_zone_shifts(
+    texts: pa.Array, days: NDArray[np.int32], time_pattern: str
+) -> NDArray[np.int32]:
     """Return each text's day in UTC minus the day that it spells, which `days` has."""
-    shifts, matches = np.zeros(len(texts), np.int32), pc.extract_regex(texts, _ZONED_TIME)
+    shifts, matches = np.zeros(len(texts), np.int32), pc.extract_regex(texts, time_pattern)
     is_zoned, matches = np.asarray(matches.is_valid()), matches.drop_null()
     hour, minute, zone_hours, zone_minutes = (
         np.asarray(pc.utf8_lpad(matches.field(name), 1, "0").cast(pa.float32()))

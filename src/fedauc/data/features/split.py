@@ -26,6 +26,7 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
     time_column: str | None = None
     date_order: DateOrder | None = None  # Of a text such as `03/04/2026`. With None, it is no date.
     expands_java_codes: bool = False  # In `split_column`. Earlier releases hashed the spelling.
+    reads_zone_names: bool = False  # In `time_column`: see `read_days` and `enable_zone_names`.
     # Only rules of earlier releases have the remaining fields.
     constant_columns: tuple[str, ...] = ()  # fedauc 0.2 also hashed the numbers in these.
     constant_hash: int = 0  # The hash of `constant_columns`, if 0.3 or 0.4 replaced them by it.
@@ -43,7 +44,8 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def get_day_rule(self) -> "SplitRule":
         """Return the rule whose only key is the day."""
-        return SplitRule((), None, self.reference_fraction, None, self.time_column, self.date_order)
+        rule = SplitRule((), None, self.reference_fraction, None, self.time_column, self.date_order)
+        return msgspec.structs.replace(rule, reads_zone_names=self.reads_zone_names)
 
     def describe_key(self) -> str:
         if self.time_column:

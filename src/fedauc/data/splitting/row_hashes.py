@@ -53,7 +53,8 @@ def hash_rows(
             totals = _hash_constants(batch, rule) + sum_cell_hashes(batch, rule.columns)
             hashes[is_missing] = mix_bits(totals)[is_missing]
     if rule.time_column:
-        days = read_days(batch, names[normalize_column_name(rule.time_column)], rule.date_order)
+        column = names[normalize_column_name(rule.time_column)]
+        days = read_days(batch, column, rule.date_order, rule.reads_zone_names)
         # Reversed bits spread consecutive days evenly: at a fraction of 0.5, the days alternate.
         return combine_hashes(_reverse_bits(days).astype(np.uint64) << np.uint64(32), hashes)
     return hashes

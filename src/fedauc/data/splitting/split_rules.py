@@ -142,6 +142,16 @@ def create_rule(
     return rule
 
 
+def enable_zone_names(table: HashedTable, rule: SplitRule) -> SplitRule:
+    """Let members read named zones, unless that would change the day of a row of `table`.
+
+    Earlier rules and members of fedauc 0.5 give such a row the day that it spells.
+    """
+    zoned_rule = replace(rule, reads_zone_names=True)
+    days, zoned_days = (table.hash_keys(item.get_day_rule()) for item in (rule, zoned_rule))
+    return zoned_rule if np.array_equal(days, zoned_days) else rule
+
+
 def require_identity(table: HashedTable, settings: SplitSettings, split: Split) -> None:
     if settings.id_column or settings.split_column or settings.has_immutable_rows:
         return

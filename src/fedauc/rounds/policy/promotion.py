@@ -12,12 +12,13 @@ So the client scores the report rows with that model, and submits the scores and
 `client/jobs/holdout_checks.py`. See journal/decisions/five-promotion-rules.md.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
+from itertools import product
 
 import msgspec
 
 from fedauc.data.features.hash_filter import MAX_FILTER_ROW_COUNT
-from fedauc.protocol.data_report import DataFinding
+from fedauc.protocol.data_report import DataFinding, DataReport
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.policy.absent_holders import describe_lost_share, find_absent_holders
 from fedauc.rounds.policy.member_agreement import (
@@ -31,6 +32,7 @@ from fedauc.rounds.policy.scored_version import SCORED_VERSION_COUNT
 from fedauc.rounds.state.member_evidence import (
     FindingKey,
     get_finding_key,
+    list_frequent_findings,
     list_majority_findings,
 )
 from fedauc.rounds.state.model_state import ModelState
@@ -81,6 +83,8 @@ def review_promotion(
     earlier = reader.find_job(state.promoted_version).promotion if state.promoted_version else None
     # An operator who promoted a job despite a column's fault has accepted it while it lasts.
     accepted_keys = earlier.column_faults if earlier else []
+    fault_keys = [_get_fault_key(item, item.is_gross) for item in member_faults]
+    fault_keys += _list_lasting_keys(reports.values(), accepted_keys)
     column_review = review_optional_columns(promotion, job, state, reader)
     absent_shares = find_absent_holders(record, job, reports, state, reader)
     objections = [
@@ -110,8 +114,7 @@ def review_promotion(
         is_promoted=promotion.is_promoted and not objections,
         is_unchanged=promotion.is_unchanged and not objections,
         reason="; ".join([*objections, promotion.reason]),
-        column_faults=[_get_fault_key(item, item.is_gross) for item in member_faults]
-        + column_review.faults,
+        column_faults=[*dict.fromkeys(fault_keys), *column_review.faults],
         absent_members=list(absent_shares),
         unneeded_columns=column_review.unneeded_columns,
     )
@@ -128,6 +131,16 @@ def _is_fault_accepted(finding: DataFinding, accepted_keys: list[FindingKey]) ->
     """fedauc 0.3 stored the key of an accepted fault without its prefix."""
     keys = [_get_fault_key(finding, is_gross) for is_gross in (True, finding.is_gross)]
     return any(key in accepted_keys for key in [*keys, get_finding_key(finding)])
+
+
+def _list_lasting_keys(
+    reports: Collection[DataReport], accepted_keys: list[FindingKey]
+) -> Iterator[FindingKey]:
+    """A difference near a finding's limit has a majority only in some jobs, but stays accepted."""
+    for (kind, column), direction in product(list_frequent_findings(reports), (1, -1)):
+        finding = DataFinding(kind=kind, column=column, text="", direction=direction)
+        if _is_fault_accepted(finding, accepted_keys):
+            yield _get_fault_key(finding, is_gross=False)
 
 
 def _check_filter_coverage(

@@ -4,7 +4,7 @@ The held-out table has one source, and the members have many. So where most memb
 in the same way, the table is at fault.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 
 import numpy as np
@@ -16,6 +16,7 @@ from fedauc.screening.admission import compute_class_weights, convert_row_ceilin
 from fedauc.screening.robust_auc import compute_robust_weights, compute_weighted_auc
 
 MIN_VOTING_ROW_COUNT = 30  # A member with fewer rows can detect few differences.
+MIN_FREQUENT_SHARE = 0.25
 # A member with fewer fraud rows cannot be the main holder of a pattern that a job learns.
 LARGE_HOLDER_SHARE, LARGE_HOLDER_ROW_COUNT = 0.01, 20
 
@@ -33,12 +34,7 @@ def list_majority_findings(
 
     `pending_count` further members have not reported, and count as voters without a finding.
     """
-    voters = [
-        report
-        for report in reports
-        if sum(report.row_counts) >= MIN_VOTING_ROW_COUNT
-        or any(finding.direction for finding in report.findings)
-    ]
+    voters = _list_voters(reports)
     votes, voter_count = defaultdict(list), len(voters) + pending_count
     for report in voters:
         for key, finding in {get_finding_key(f): f for f in report.findings if f.direction}.items():
@@ -60,6 +56,24 @@ def list_majority_findings(
                 )
             )
     return findings
+
+
+def list_frequent_findings(reports: Collection[DataReport]) -> list[tuple[str, str]]:
+    """Return the kinds and columns that `MIN_FREQUENT_SHARE` of the voters report for any file."""
+    voters = _list_voters(reports)
+    counts = Counter(
+        key for report in voters for key in {(item.kind, item.column) for item in report.findings}
+    )
+    return sorted(key for key, count in counts.items() if count >= MIN_FREQUENT_SHARE * len(voters))
+
+
+def _list_voters(reports: Collection[DataReport]) -> list[DataReport]:
+    return [
+        report
+        for report in reports
+        if sum(report.row_counts) >= MIN_VOTING_ROW_COUNT
+        or any(finding.direction for finding in report.findings)
+    ]
 
 
 def count_affected_rows(report: DataReport, kind: str, ceilings: tuple[int, int] | None) -> int:
