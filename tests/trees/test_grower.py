@@ -9,27 +9,14 @@ from fedauc.trees.ensemble import encode_ensemble
 from fedauc.trees.grower import apply_sums
 from fedauc.trees.planning import MAX_LENGTH
 from fedauc.trees.request import decode_request, encode_request
-from fedauc.trees.rows import ScoredRows
 from fedauc.trees.selection import finish_ensemble
 from fedauc.trees.sums import compute_mean_vector
-from testing.boosting import RULE_FEATURES, compute_linear_scores, draw_rule_rows, run_boosting
-
-ROW_COUNTS = 3000, 9000
-
-
-def draw_classes(seed):
-    class_rows = [draw_rule_rows(count, not index, seed) for index, count in enumerate(ROW_COUNTS)]
-    return class_rows, list(map(compute_linear_scores, class_rows))
+from testing.boosting import RULE_FEATURES, draw_rule_rows, run_boosting
+from tests.trees.support import ROW_COUNTS, create_scored_rows, draw_classes
 
 
 def measure_auc(ensemble):
     return compute_metrics(*map(ensemble.compute_scores, *draw_classes(seed=9))).auc
-
-
-def create_scored_rows(rows, ensemble):
-    scored = ScoredRows(rows, compute_linear_scores(rows), is_training=True)
-    scored.apply_increment(ensemble)
-    return scored
 
 
 @pytest.fixture(scope="module")

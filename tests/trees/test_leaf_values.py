@@ -7,7 +7,7 @@ import pytest
 
 from fedauc.trees.grower import apply_sums
 from testing.boosting import RULE_FEATURES, run_boosting
-from tests.trees.test_grower import ROW_COUNTS, create_scored_rows, draw_classes
+from tests.trees.support import ROW_COUNTS, create_scored_rows, draw_classes
 
 RELATIVE_ERROR = 0.02  # Below the step rows' sampling error, so no screen can find it.
 
