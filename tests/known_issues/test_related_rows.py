@@ -22,7 +22,7 @@ from testing.split_tables import (
     write_daily_files,
     write_table,
 )
-from tests.data.splitting.test_reserved_days import ZONE_PATTERNS, format_times
+from tests.data.splitting.support import ZONE_PATTERNS, format_times
 
 CARD_DAY = create_card_day(0, 0, 600, 3000).drop_null()
 

@@ -9,6 +9,13 @@ def draw_classes(seed):
     return class_rows, list(map(compute_linear_scores, class_rows))
 
 
+def draw_shifted_classes(seed, row_counts):
+    """Only the first input depends on the class."""
+    classes = [draw_rule_rows(count, False, 2 * seed + i) for i, count in enumerate(row_counts)]
+    classes[0][:, 0] += 1
+    return classes
+
+
 def create_scored_rows(rows, ensemble):
     scored = ScoredRows(rows, compute_linear_scores(rows), is_training=True)
     scored.apply_increment(ensemble)

@@ -18,8 +18,9 @@ from fedauc.trees.rows import ScoredRows
 from fedauc.trees.splitting import OpenedSums
 from fedauc.trees.state import decode_state
 from testing.boosted_jobs import LOOKUP_INPUTS, create_settings
-from testing.boosting import RULE_FEATURES, draw_rule_rows
+from testing.boosting import RULE_FEATURES
 from testing.in_process import Consortium, run_rounds
+from tests.trees.support import draw_shifted_classes
 
 NETWORK_ROUND_COUNT, DEPARTURE_VERSION, LAST_VERSION = 6, 11, 20
 SETTINGS = create_settings(rounds=NETWORK_ROUND_COUNT + 60, boosting_rounds=60)
@@ -30,18 +31,11 @@ SELECTORS = {  # Each matches the bank's rows.
 }
 
 
-def draw_classes(seed, row_counts):
-    """Only the first input depends on the class."""
-    classes = [draw_rule_rows(count, False, 2 * seed + i) for i, count in enumerate(row_counts)]
-    classes[0][:, 0] += 1
-    return classes
-
-
 def create_consortium(class_index, selector):
     """The last member is the bank."""
     members, bank_classes = [], [[], []]
     for seed in range(1, 5):
-        classes = draw_classes(seed, (10_000, 20_000))
+        classes = draw_shifted_classes(seed, (10_000, 20_000))
         is_moved = selector(rows := classes[class_index])
         bank_classes[class_index].append(rows[is_moved])
         bank_classes[1 - class_index].append(rows[:0])
@@ -50,7 +44,7 @@ def create_consortium(class_index, selector):
     members.append(list(map(np.concatenate, bank_classes)))
     return Consortium(
         [MemberRows(*classes, tuple(map(len, classes))) for classes in members],
-        np.concatenate(draw_classes(0, (6000, 12_000))),
+        np.concatenate(draw_shifted_classes(0, (6000, 12_000))),
         np.arange(18_000) < 6000,
         lookup_inputs=LOOKUP_INPUTS,
     )
@@ -81,7 +75,7 @@ def test_sums_lack_the_rows_of_a_member_that_is_down_or_depleted(has_ceilings, k
     ceilings = [tuple(pair) if has_ceilings else None for pair in (2 * row_counts).tolist()]
     earlier_counts = dict(enumerate(map(tuple, row_counts.tolist()))) if kept_share else {}
     plan = TrainingPlan(SETTINGS, 8, 0, ceilings, b"", previous_row_counts=earlier_counts)
-    planner = BoostingPlanner(plan, draw_classes(0, (100, 100)), row_counts, PlannerState())
+    planner = BoostingPlanner(plan, draw_shifted_classes(0, (100, 100)), row_counts, PlannerState())
     declared = np.vstack([row_counts[:4], row_counts[4] * (kept_share or 0)]).astype(int)
     indexes = np.arange(4 if kept_share is None else 5)
     planner.participation.record_updates(indexes, declared[indexes])
@@ -94,7 +88,7 @@ def test_sums_lack_the_rows_of_a_member_that_is_down_or_depleted(has_ceilings, k
 @pytest.mark.parametrize("class_index", [0, 1])
 def test_cell_that_members_lack_in_one_class_is_biased_without_a_residual(class_index, is_missing):
     """The step rows fill the cell, and the network has already balanced it."""
-    rows = draw_classes(0, (4000, 4000))
+    rows = draw_shifted_classes(0, (4000, 4000))
     growth = start_growth(RULE_FEATURES[:1], rows, seed=0)
     step_rows = [
         ScoredRows(item, np.zeros(len(item), np.float32), is_training=True) for item in rows

@@ -1,7 +1,6 @@
 """With `has_member_rows`, a member trains on exactly the unreserved days, or refuses its file."""
 
 from contextlib import suppress
-from datetime import UTC
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -19,25 +18,14 @@ from testing.split_tables import (
     write_daily_files,
     write_table,
 )
+from tests.data.splitting.support import ZONE_PATTERNS, format_times
 
 SETTINGS = {"id_column": ID_COLUMN, "has_member_rows": True, "reference_fraction": 0.75}
 HOLDOUT_TABLE, MEMBER_TABLE = create_window(100, 20), create_window(0, 20)
-ZONE_PATTERNS = {
-    "java": "%Y-%m-%dT%H:%M:%S{offset}[America/New_York]",
-    "trino": "%Y-%m-%d %H:%M:%S.000 America/New_York",
-    "go": "%Y-%m-%d %H:%M:%S %z %Z",
-    "oracle": "%d-%b-%y %I.%M.%S.000000 %p {offset}",
-}
 
 
 def count_trained_rows(source, spec):
     return load_member_rows(source, spec, "label", (10**5, 10**5), 0).row_counts
-
-
-def format_times(table, pattern, zone=UTC):
-    times = (time.replace(tzinfo=UTC).astimezone(zone) for time in table["event_time"].to_pylist())
-    texts = [time.strftime(pattern).format(offset=time.isoformat()[-6:]) for time in times]
-    return set_column(table, "event_time", texts)
 
 
 def assert_equal_counts_or_refusal(directory, spec, table):
