@@ -151,6 +151,9 @@ class CsvParser:
                 null_values=[""],
                 strings_can_be_null=True,
             ),
+            # With glibc's allocator, the parser's temporary buffers fragment the heap, which then
+            # grows with the file. `combine_chunks` copies the cells to the default pool.
+            memory_pool=pa.mimalloc_memory_pool(),
         )
         columns = [column.combine_chunks() for column in cells]
         return pa.record_batch(columns, cells.column_names), invalid_rows
