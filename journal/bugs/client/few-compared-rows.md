@@ -6,8 +6,8 @@
 - **Cause:** rule 1 counted all report rows, also those without the promoted model's score, and rule 2 skipped a rate
   with under 8 false positives.
 - **Fix:** rule 1 counts the compared rows, and requires every compared rate for which the promoted model has a
-  threshold. If the rows that are new to both models fail that, or lose a rate that the report has, all report rows are
-  compared. That can only favor the promoted model. Both of the tester's jobs are now refused for their recall.
+  threshold. If the rows that are new to both models fail that, or lose a rate that the report has, trained rows are
+  compared too, [legitimate ones first](trained-fraud-rows-refuse-changed-rule.md). That can only favor the promoted model. Both of the tester's jobs are now refused for their recall.
 - **Rejected:** refusing whenever too few rows remain. A better model can still win against the upper bound, and a
   changed split rule would always need an operator.
 - **Cost:** on a small table, the first job after a change of the rule competes with a model that has trained on some of

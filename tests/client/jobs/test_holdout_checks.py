@@ -135,6 +135,19 @@ def test_models_are_compared_on_all_report_rows_if_too_few_are_new_to_both(
     assert not scored.findings
 
 
+def test_trained_fraud_rows_are_not_compared_if_only_legitimate_rows_are_too_few(tmp_path):
+    model = create_models(create_table(0, 1000, 21_000), path := tmp_path / "first.parquet")[0]
+    holdout = read_job_holdout(spec := JobSpec(holdout=str(path)), None, model)
+    is_new = np.random.default_rng(0).random(len(holdout.labels)) < 0.5
+    is_compared = holdout.is_compared & is_new
+    scored = score_baseline(spec, model, replace(holdout, is_compared=is_compared))
+    scores = np.frombuffer(b"".join(scored.chunks.values()), np.float32)
+    is_report_fraud = holdout.is_compared & holdout.labels
+    positive, negative = np.split(np.isfinite(scores), [is_report_fraud.sum()])
+    assert (positive == is_new[is_report_fraud]).all() and negative.all()
+    assert "too few" in scored.baseline.caveat and not scored.findings
+
+
 @pytest.mark.parametrize("values", [np.arange(50.0), ["passed", "failed"]])
 @pytest.mark.parametrize(("day_count", "is_found"), [(1, True), (8, True), (14, False)])
 def test_column_that_only_the_newest_days_have_is_found(tmp_path, values, day_count, is_found):

@@ -100,7 +100,10 @@ def _create_chunks(data: bytes) -> tuple[list[bytes], dict[bytes, bytes]]:
 def _include_trained_rows(
     model: TrainedModel, holdout: SplitHoldout, is_report: Mask
 ) -> SplitHoldout:
-    """If too few report rows are new to `model`, compare on all. That can only favor `model`."""
+    """If too few report rows are new to `model`, add trained ones. That can only favor `model`.
+
+    Its trained fraud rows favor it most, so they are added only if the legitimate ones do not help.
+    """
     is_compared = is_report if holdout.is_compared is None else holdout.is_compared & is_report
     trained_count = int((is_report & ~is_compared).sum())
     if not trained_count or is_comparison_possible(model, holdout, is_report, is_compared):
@@ -109,7 +112,10 @@ def _include_trained_rows(
         f"may have trained on {trained_count:,} of the {is_report.sum():,} report rows, and the "
         "others are too few for a comparison"
     )
-    return replace(holdout, is_compared=None, baseline_caveat=caveat)
+    is_compared = is_compared | (is_report & ~holdout.labels)
+    if not is_comparison_possible(model, holdout, is_report, is_compared):
+        is_compared = is_report
+    return replace(holdout, is_compared=is_compared, baseline_caveat=caveat)
 
 
 def _list_report_groups(holdout: SplitHoldout, is_report: Mask) -> ClusterIds | None:
