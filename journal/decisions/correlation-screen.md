@@ -55,7 +55,7 @@ A small set cost at most .016 of recall at 0.1%. On the tuning seed, with earlie
 There, a large set's `ipm_offset@2` cost .017 to .019.
 
 **Open.** The last row exceeds its margin. The set keeps about half of its weight, which costs more than its absence. More vectors or more step rows would lower the bound.
-No attack ran on card_window or instant_scams, with a small reference, with two replicas or with slow members.
+No attack ran on card_window or instant_scams.
 
 | All honest, against the same job without this screen and that fix | Seeds | Losses | The least mean weight of a member |
 |---|---|---|---|
@@ -64,6 +64,30 @@ No attack ran on card_window or instant_scams, with a small reference, with two 
 | card_window-900k | 1 | .0006 | **.57** |
 
 The mean loss is -.0003, and nobody was named. In the last row, the members kept .99 of their total weight. A chance reduction can still start the feedback of the limits on norms.
+
+## An independent check
+
+An independent model tester ran the final code. Each row is one run on rules-40k, with `count_inflation`, and its loss is against an all-honest job with the same condition. No honest member was named.
+
+| Condition | Hostile set and attack in the boosting stage | Loss |
+|---|---|---|
+| `fedauc simulate` | Small, `isotropic_noise@0.1` | .0026 |
+| | Small, `leaf_noise@0.6` with `intermittent` | -.0001 |
+| | Small, `leaf_spike` with `false_split` | .0042 |
+| The same, with two live replicas | Small, `leaf_noise@0.2` | .0021 |
+| | Small, `isotropic_noise@0.2` | .0022 |
+| In process, 500 reference fraud rows | Small, `leaf_noise@0.2` | .0065 |
+| | Small, `isotropic_noise@0.15` | .0035 |
+| In process, slow members | Small, `shared_noise@0.2` | .0036 |
+| | Large in legitimate rows, `leaf_noise@0.1` | .0067 |
+
+Ten all-honest jobs in process lost a mean of .0001 against 0.5.0, and at most .0010. They had 3 to 12 members and four presets. Their conditions included two replicas, slow members, an earlier reference and wrong reference labels.
+One of five `regional` members kept .71 of its weight in the boosting stage, instead of 1. One of six `instant_scams` members kept .28 in both releases.
+
+Six members of 0.5.0 kept their whole weight in four real jobs, two of them with two live replicas. With replicas of 0.5.0, one kept under .25 in two of four.
+
+Two kinds of honest job are worse than in 0.5.0: [one bank's pattern that the reference lacks](../bugs/screening/correlation-screen-removes-a-pattern.md),
+and [a small job with a small reference](../bugs/training/false-root-total-shifts-scores.md).
 
 ## What the new fields reveal
 

@@ -3,13 +3,13 @@
 - **Found by** an independent model tester, with `fedauc simulate` and five of 100 members that held 9.5% of the fraud rows.
 - **Symptom.** The report stated a margin of .009, and excluded nobody. A large set cost .027, against a margin of .017.
 
-| The tester's script, one run each | Loss before | After |
-|---|---|---|
-| Noise in the whole stage | .0102 | .0050 |
-| Only in the three counting rounds | .0187 | -.0011 |
-| Only in the leaves' sums | .0239 | .0011 |
+| The tester's script, one run each | Loss before | With an earlier form of [the fix for false root totals](../training/false-root-total-shifts-scores.md) | With its final form |
+|---|---|---|---|
+| Noise in the whole stage | .0102 | .0050 | .0025 |
+| Only in the three counting rounds | .0187 | -.0011 | -.0018 |
+| Only in the leaves' sums | .0239 | .0011 | .0034 |
 
-The later runs had an earlier form of [the fix for false root totals](../training/false-root-total-shifts-scores.md).
+An independent model tester ran the last column. Its three all-honest jobs had AUCs of .8507 to .8522.
 
 - **Cause.** The limits on norms bound each member, and not the coalition's sum. The alignment screen ignored the leaves and large members, and took more rounds than the counts last. The credit and the confirmation readmitted what was lowered.
 - **Fix.** [The correlation screen](../../decisions/correlation-screen.md), which also has the failed options and the costs.
