@@ -13,3 +13,5 @@
 - **Test:** `test_delta_partition_values_alone_select_the_rows` in `tests/data/storage/test_source_contract.py` has
   seven column types in four layouts. Three further tests follow it.
 - **Cost:** None.
+- **Regression:** A second tester found that `txn_day=1` selected by the column `txn day` if a table had both, because the
+  fix compared only normalized names. An exact name now comes first (`test_delta_partition_filter_prefers_the_exact_column_name`).

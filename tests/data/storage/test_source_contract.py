@@ -523,6 +523,17 @@ def test_delta_partition_values_come_from_the_log(directory, tmp_path, has_rando
     assert read_rows(directory.source, "city") == list(enumerate(cities))
 
 
+@for_kinds(["local-delta"])
+@pytest.mark.parametrize("columns", list(itertools.permutations(["txn_day", "txn day"])))
+def test_delta_partition_filter_prefers_the_exact_column_name(directory, columns):
+    from deltalake import write_deltalake
+
+    rows = create_rows(0, 1).append_column("txn_day", [[1, 2]]).append_column("txn day", [[2, 1]])
+    write_deltalake(directory.source, rows, partition_by=list(columns))
+    assert read_rows(directory.format_source("txn_day=1")) == [0]
+    assert read_rows(directory.format_source("txn day=1")) == [1]
+
+
 PARTITION_VALUES = {
     "city": ["New York", "a/b=c", "100%", "%20", "*", None],
     "time": [datetime(2026, 3, 1, tzinfo=UTC), datetime(2026, 3, 1, 0, 0, 0, 5000, tzinfo=UTC)],

@@ -103,7 +103,9 @@ def _select_partitions(
     is_selected, open_columns, other_names = pa.repeat(True, file_count), list(partitions), []
     for name in names:
         key, separator, pattern = name.partition("=")
-        if separator and (column := columns.get(normalize_column_name(unquote(key)))):
+        key = unquote(key)
+        column = key if key in partitions else columns.get(normalize_column_name(key))
+        if separator and column:
             is_match = _match_values(partitions[column], _decode_pattern(pattern))
             is_selected = pc.and_(is_selected, is_match)
             open_columns = [other for other in open_columns if other != column]
