@@ -12,7 +12,8 @@ from fedauc.data.features.spec import CategoricalFeature, FeatureSpec, NumericFe
 from fedauc.protocol.job import JobSpec
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.contract.settings import TrainingSettings
-from tests.rounds.harness import System
+from fedauc.training.holdout.parts import LabelledRows, encode_holdout
+from tests.rounds.harness import System, generate_rows
 from tests.training.support import Job, create_consortium
 
 
@@ -69,7 +70,21 @@ def test_no_margin_is_stated_for_an_unmeasured_setting(get_margin_text, settings
 @pytest.mark.parametrize("row_count", [250, 1000, 5000])
 def test_every_stated_margin_names_what_it_does_not_cover(get_margin_text, row_count):
     text = get_margin_text({}, row_count)
-    assert all(item in text for item in ("not proven", "exceed", "backdoor", "three quarters"))
+    assert all(item in text for item in ("not proven", "exceed", "backdoor"))
+
+
+@pytest.mark.parametrize("constant_input_count", [0, 1])
+def test_no_margin_is_stated_if_members_use_an_input_that_the_reference_lacks(constant_input_count):
+    features = np.concatenate([generate_rows(20, 300, 1), generate_rows(21, 1000, 0)])
+    features[:, :constant_input_count] = 0
+    reference = LabelledRows(features, np.arange(1300) < 300, np.random.PCG64(0).random_raw(1300))
+    chunks, _ = encode_holdout(reference.select_rows(np.zeros(1300, np.bool_)), reference)
+    system = System(row_counts=((500, 2000),) * 6)
+    system.start_job(reference_chunks=chunks, rounds=6)
+    for _ in range(6):
+        system.send_updates()
+    text = asyncio.run(JobReports(system.coordinator).get_report(1)).margin
+    assert ("three quarters of the members" in text) == bool(constant_input_count)
 
 
 def test_no_margin_is_stated_without_ceilings(get_margin_text):

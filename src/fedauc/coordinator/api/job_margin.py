@@ -19,13 +19,17 @@ FIXED_SETTINGS = "learning_rate", "regularization", "min_sum_rows", "max_score_a
 MARGIN_LIMITS = (
     "These figures are measured with simulated attacks, and not proven. Known attacks by members "
     "with up to 30% of a class exceed the published margin relative to an all-honest job. No "
-    "margin covers a backdoor that keeps the AUC, or a job in which three quarters of the members "
-    "use inputs that the reference rows lack."
+    "margin covers a backdoor that keeps the AUC."
 )
 
 
-def describe_margin(job: JobDescription, reference_fraud_row_count: int) -> str:
-    if conditions := list(_list_unmeasured_conditions(job)):
+def describe_margin(
+    job: JobDescription, reference_fraud_row_count: int, has_uncovered_majority: bool
+) -> str:
+    conditions = list(_list_unmeasured_conditions(job))
+    if has_uncovered_majority:
+        conditions.append("three quarters of the members use inputs that the reference rows lack")
+    if conditions:
         return f"No margin applies against hostile members, because {', and '.join(conditions)}."
     model = create_spec_model(job.model_settings, job.feature_spec)
     hyperparameters = select_hyperparameters(model, job.row_ceilings)

@@ -38,7 +38,7 @@ class _JobReader:
         self.description = record_reader.read_description(job)
         self.outcomes = MemberOutcomes(self.description, job.start_version)
         self.boosting = BoostingTracker()
-        self.reference_fraud_row_count = 0
+        self.reference_fraud_row_count, self.has_uncovered_majority = 0, False
         self.used_columns: list[str] = []
         self.report: asyncio.Future[JobReport] | None = None  # The newest `create_report`.
 
@@ -60,6 +60,7 @@ class _JobReader:
             if isinstance(record, VersionCommitted):
                 self.boosting.add_version(record)
                 ensemble = record.snapshot.ensemble
+                self.has_uncovered_majority |= record.snapshot.has_uncovered_majority
             if record.snapshot.is_final:
                 job, rules = self.description, decode_ensemble(ensemble) if ensemble else None
                 self.used_columns = list_used_columns(
@@ -73,7 +74,9 @@ class _JobReader:
         description = self.description
         margin = "No margin is stated, because the job has no version."
         if job.last_version > job.start_version:
-            margin = describe_margin(description, self.reference_fraud_row_count)
+            margin = describe_margin(
+                description, self.reference_fraud_row_count, self.has_uncovered_majority
+            )
         outcomes = self.outcomes.list_outcomes(job.is_new_data_expected, set(job.revoked_members))
         return JobReport(
             job=job,

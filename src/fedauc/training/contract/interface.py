@@ -114,6 +114,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     increment_count: int = 0
     increments: Increments = ()  # The newest ones; see `select_stored_increments`.
     rule_count: int | None = None  # Of the whole model. None in the network stage.
+    has_uncovered_majority: bool = False  # See `Decision`.
 
 
 class LocalTrainer(Protocol):

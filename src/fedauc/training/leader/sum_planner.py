@@ -97,6 +97,7 @@ class ScreenedSum(NamedTuple):
             findings=self.decision.findings,
             multipliers=multipliers.astype(np.uint8).tobytes(),
             suspects=self.suspects,
+            has_uncovered_majority=self.decision.has_uncovered_majority,
         )
 
 
