@@ -70,6 +70,10 @@ def _send_message(end: FlowEnd, deliver: Callable[..., None], message: object) -
     end.send(byte_count or len(msgspec.msgpack.encode(message)), partial(deliver, message))
 
 
+def _get_longest_round_trip(first_id: int, second_id: int) -> float:
+    return ROUND_TRIP_SECONDS[-1]
+
+
 class _LimitedCluster(Cluster):
     def __init__(
         self,
@@ -77,6 +81,7 @@ class _LimitedCluster(Cluster):
         replica_count: int,
         bytes_per_second: float,
         consortium: Consortium,
+        get_round_trip: Callable[[int, int], float] = _get_longest_round_trip,
     ) -> None:
         super().__init__(scheduler, replica_count)
         self.hosts: dict[int, CoordinatorHost] = {}
@@ -85,6 +90,7 @@ class _LimitedCluster(Cluster):
         self.create_application = partial(self._create_host, consortium)
         replica_ids = range(replica_count)
         machines = [Machine(scheduler, bytes_per_second, WORKER_COUNT) for _ in replica_ids]
+        self.machines = machines
         mains = [machine.create_process() for machine in machines]
         self.workers = [
             [item.create_process(serves_members=True) for _ in range(WORKER_COUNT)]
@@ -94,12 +100,17 @@ class _LimitedCluster(Cluster):
         self._streams: dict[tuple[int, int], FlowEnd] = {}
         self._heartbeat_streams: dict[tuple[int, int], FlowEnd] = {}
         for first, second in combinations(replica_ids, 2):
-            end = connect_endpoints(scheduler, mains[first], mains[second], ROUND_TRIP_SECONDS[-1])
+            end = connect_endpoints(
+                scheduler, mains[first], mains[second], get_round_trip(first, second)
+            )
             self._streams[first, second], self._streams[second, first] = end, end.peer
         for own, peer in permutations(replica_ids, 2):
             self._streams[own, peer].on_partial_message = partial(self._report_part, own, peer)
             self._heartbeat_streams[own, peer] = connect_endpoints(
-                scheduler, Endpoint(machines[own]), Endpoint(machines[peer]), ROUND_TRIP_SECONDS[-1]
+                scheduler,
+                Endpoint(machines[own]),
+                Endpoint(machines[peer]),
+                get_round_trip(own, peer),
             )
 
     def send(self, sender_id: int, receiver_id: int, message: Message) -> None:
@@ -164,6 +175,7 @@ class _LimitedMember(MemberHost):
             Counter(),
         )
         self.update_count = self.proposal_count = 0
+        self.helper_delay_seconds = 0.0  # Between a key to the leader and its values to the helper.
         self._ends: dict[int, FlowEnd] = {}
         self.session.is_sending = lambda replica_id: self._ends[replica_id].flow.queued_bytes > 0
         self._has_sent_values = False  # To the helper, so the next `Update` holds only their key.
@@ -193,7 +205,11 @@ class _LimitedMember(MemberHost):
             self._has_sent_values = isinstance(message, HelperUpload)
             if is_upload:
                 self.update_count += 1
-                end.send(UPLOAD_BYTES, partial(deliver, message))
+                send_upload = partial(end.send, UPLOAD_BYTES, partial(deliver, message))
+                if self._has_sent_values and self.helper_delay_seconds:
+                    scheduler.call_later(self.helper_delay_seconds, send_upload)
+                else:
+                    send_upload()
             else:
                 _send_message(end, deliver, message)
 
@@ -205,6 +221,51 @@ class ElectionError(Exception):
     """A job with `raises_on_election` had an election."""
 
 
+class LimitedSystem:
+    """Replicas that have elected a leader, and connected members."""
+
+    def __init__(
+        self,
+        seed: int,
+        megabits_per_second: float,
+        member_count: int,
+        get_round_trip: Callable[[int, int], float] = _get_longest_round_trip,
+    ) -> None:
+        """Even seeds run three replicas and odd seeds five. `get_round_trip` takes replica IDs."""
+        self.scheduler = scheduler = Scheduler(seed)
+        self._consortium = consortium = _EqualConsortium(scheduler, member_count)
+        bytes_per_second = megabits_per_second * BYTES_PER_MEGABIT
+        self.cluster = cluster = _LimitedCluster(
+            scheduler, 5 if seed % 2 else 3, bytes_per_second, consortium, get_round_trip
+        )
+        cluster.start_all_replicas()
+        self.members = [_LimitedMember(cluster, consortium, index) for index in range(member_count)]
+        scheduler.run_for(3.0)
+        leader = cluster.find_leader()
+        assert leader is not None
+        self.leader = leader  # The first one.
+
+    def start_job(self, round_count: int) -> None:
+        _submit_job(self.cluster.hosts[self.leader.replica_id], self._consortium, round_count)
+
+    def set_link_rate(self, replica_id: int, megabits_per_second: float) -> None:
+        machine = self.cluster.machines[replica_id]
+        for bottleneck in machine.uplink, machine.downlink:
+            bottleneck.bytes_per_second = megabits_per_second * BYTES_PER_MEGABIT
+
+    def wait_for_version(self, version: int) -> list[VersionCommitted]:
+        """Return all versions."""
+        states = [host.coordinator.state for host in self.cluster.hosts.values()]
+        self.scheduler.run_until(
+            lambda: any(state.get_model().version >= version for state in states), "a version", 3e3
+        )
+        return self.list_versions()
+
+    def list_versions(self) -> list[VersionCommitted]:
+        records = [decode_record(entry.data) for entry in self.cluster.checker.committed]
+        return [record for record in records if isinstance(record, VersionCommitted)]
+
+
 def run_overload_job(
     seed: int,
     megabits_per_second: float,
@@ -212,18 +273,11 @@ def run_overload_job(
     round_count: int = 4,
     raises_on_election: bool = False,
 ) -> OverloadResult:
-    """Even seeds run three replicas and odd seeds five."""
-    scheduler = Scheduler(seed)
-    consortium = _EqualConsortium(scheduler, member_count)
-    bytes_per_second = megabits_per_second * BYTES_PER_MEGABIT
-    cluster = _LimitedCluster(scheduler, 5 if seed % 2 else 3, bytes_per_second, consortium)
-    cluster.start_all_replicas()
-    members = [_LimitedMember(cluster, consortium, index) for index in range(member_count)]
-    scheduler.run_for(3.0)
-    leader, start_time = cluster.find_leader(), scheduler.now
-    assert leader is not None
+    system = LimitedSystem(seed, megabits_per_second, member_count)
+    scheduler, cluster, members = system.scheduler, system.cluster, system.members
+    leader, start_time = system.leader, scheduler.now
     initial_term = leader.store.metadata.term
-    _submit_job(cluster.hosts[leader.replica_id], consortium, round_count)
+    system.start_job(round_count)
     states = [host.coordinator.state for host in cluster.hosts.values()]
 
     def has_job_ended() -> bool:
@@ -234,8 +288,7 @@ def run_overload_job(
     scheduler.run_until(has_job_ended, "the job", 3e3)
     job_seconds = scheduler.now - start_time
     term = max(process.store.metadata.term for process in cluster.processes.values())
-    records = [decode_record(entry.data) for entry in cluster.checker.committed]
-    counts = [len(record.updates) for record in records if isinstance(record, VersionCommitted)]
+    counts = [len(record.updates) for record in system.list_versions()]
     cluster.stop_replica(leader.replica_id)
     scheduler.run_until(cluster.find_leader, "the election", step_seconds=0.01)
     return OverloadResult(

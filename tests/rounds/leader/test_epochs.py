@@ -8,6 +8,7 @@ from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import AnnounceJob
 from fedauc.rounds.leader.epochs import Epochs
 from fedauc.rounds.messages.role_messages import Pong
+from fedauc.rounds.policy.helper_speed import HelperSpeeds, RouteSeconds
 from tests.rounds.harness import FEATURE_SPEC, Peer, System, create_roster
 from tests.rounds.masked_rounds import (
     ROW_COUNTS,
@@ -18,7 +19,9 @@ from tests.rounds.masked_rounds import (
 )
 
 
-def create_epochs(replica_count, get_time=lambda: 0, is_peer_responsive=lambda peer_id: True):
+def create_epochs(
+    replica_count, get_time=lambda: 0, is_peer_responsive=lambda peer_id: True, speeds=None
+):
     environment = SimpleNamespace(
         replica_id=0,
         replica_ids=range(replica_count),
@@ -28,7 +31,7 @@ def create_epochs(replica_count, get_time=lambda: 0, is_peer_responsive=lambda p
         send_to_peer=lambda peer_id, message: None,
         broadcast_message=lambda message: None,
     )
-    return Epochs(environment, job_id=1)
+    return Epochs(environment, 1, speeds or HelperSpeeds())
 
 
 def test_helper_without_answers_fails_only_once_its_heartbeats_stop():
@@ -130,3 +133,30 @@ def test_restart_before_the_job_starts_replaces_the_announced_key(system, restar
     system.start_job(screening=UNSCREENED)
     assert all(member.helper_key != announced_key for member in system.members)
     run_checked_round(system)
+
+
+def test_helper_is_the_first_peer_to_answer_even_if_the_leader_was_busy():
+    epochs = create_epochs(5)
+    epochs.start_epoch((1, 1))
+    for peer_id in (3, 1, 4):
+        epochs.record_reply(peer_id, Pong(epochs.epoch_id, b"", b"", False, True, 0, True))
+    epochs.advance_state()
+    assert epochs.helper_id == 3
+
+
+def test_slow_helper_keeps_its_role_until_the_commit_and_gets_none_in_the_next_job():
+    def select_helper(epochs):
+        epochs.start_epoch((1, 1))
+        for peer_id in (1, 2):
+            epochs.record_reply(peer_id, Pong(epochs.epoch_id, b"", b"", True, True, 0, True))
+            epochs.advance_state()
+        return epochs.helper_id
+
+    epochs = create_epochs(3)
+    assert select_helper(epochs) == 1
+    for _ in range(2):
+        epochs.record_collection(RouteSeconds(0.1, 5.0))
+    assert not epochs.is_broken
+    epochs.record_commit(is_final=False)
+    assert epochs.is_broken
+    assert select_helper(epochs) == select_helper(create_epochs(3, speeds=epochs.speeds)) == 2

@@ -1,7 +1,8 @@
 """The leader's choice of a helper and a screener, and its detection of their failures.
 
 There is one recovery path: when `is_broken`, the caller discards the open round and starts a new
-epoch. Intervals are counted, not timed, so a leader that stalls does not blame its peers.
+epoch. Intervals are counted, not timed, so a leader that stalls does not blame its peers. A helper
+that is only slow is replaced at a commit, so no sum is discarded for it.
 
 Pings queue behind transfers, so missing answers alone prove nothing. A peer has failed only if the
 log's failure detector agrees, which has its own connections and backs off.
@@ -15,6 +16,7 @@ from fedauc.protocol.member_messages import HelperKey, RoundModel
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.messages.role_messages import EpochId, Ping, Pong, RoleReply, RoleRequest
 from fedauc.rounds.messages.worker_messages import SetHelperKey
+from fedauc.rounds.policy.helper_speed import HelperSpeeds, RouteSeconds
 from fedauc.rounds.policy.timing import EpochWaits
 
 logger = logging.getLogger(__name__)
@@ -45,16 +47,19 @@ class _Peer:
 class Epochs:
     """The consecutive epochs of one job under one leader."""
 
-    def __init__(self, environment: Environment, job_id: int) -> None:
-        self.job_id = job_id
+    def __init__(self, environment: Environment, job_id: int, speeds: HelperSpeeds) -> None:
+        self.job_id, self.speeds = job_id, speeds
+        speeds.start_job()
         self.epoch_id: EpochId = (0, 0)
         self.helper_id: int | None = None
         self.awaited_screener_id: int | None = None  # The caller sets it while a reply is due.
         self.is_broken = False
+        self.successor_id: int | None = None  # Of a slow helper. The next commit ends the epoch.
         self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
         self.key_message: SetHelperKey | None = None  # Once the workers have it.
         self.repeated_model: RoundModel | None = None  # The caller sets it before `start_epoch`.
         self.waits: EpochWaits | None = None  # Of the previous epoch.
+        self._answered_ids: dict[int, None] = {}  # In the order of their first answers.
         self._seed_holder_ids: dict[int, None] = {}  # In the order of their reports.
         self._environment = environment
         own_id = environment.replica_id
@@ -63,8 +68,8 @@ class Epochs:
 
     def start_epoch(self, epoch_id: EpochId) -> None:
         self.epoch_id, self.is_broken = epoch_id, False
-        self.helper_id = self.awaited_screener_id = self.key_message = None
-        self._seed_holder_ids = {}
+        self.helper_id = self.awaited_screener_id = self.key_message = self.successor_id = None
+        self._answered_ids, self._seed_holder_ids = {}, {}
         for peer in self._peers.values():
             peer.pong, peer.sent_count, peer.received_count = None, 0, 0
             peer.lacks_seed = False
@@ -100,7 +105,7 @@ class Epochs:
             peer.received_count += 1
             peer.missed_count = 0
             return
-        peer.pong = message
+        peer.pong, self._answered_ids[peer_id] = message, None
         if message.has_noise_seed:
             self._seed_holder_ids[peer_id] = None
         else:
@@ -119,9 +124,23 @@ class Epochs:
         if peer_id == self.helper_id and not peer.has_workers and has_successor:
             self._break_epoch(f"a worker of replica {peer_id} is unavailable")
 
-    def record_commit(self) -> None:
+    def record_collection(self, seconds: RouteSeconds) -> None:
+        assert self.helper_id is not None
+        candidate_ids = [
+            peer_id
+            for peer_id, peer in self._peers.items()
+            if peer_id != self.helper_id and peer.is_live and peer.has_workers
+            if not peer.has_withheld_seed
+        ]
+        self.speeds.record_round(self.helper_id, seconds)
+        self.successor_id = self.speeds.select_successor(self.helper_id, candidate_ids)
+
+    def record_commit(self, is_final: bool) -> None:
         for peer in self._peers.values():
             peer.failure_count = 0
+        if self.successor_id is not None and not is_final:
+            self.speeds.record_change(self.successor_id)
+            self._break_epoch(f"uploads to replica {self.helper_id} are slow")
 
     def advance_state(self) -> None:
         if self._environment.get_monotonic_time() >= self.deadline:
@@ -161,13 +180,17 @@ class Epochs:
             self._break_epoch(f"replica {self.helper_id} reaches no other follower")
 
     def select_helper(self) -> None:
-        """Take the first to answer, which is the nearest, of the peers that have failed least."""
+        """Take the first to answer, which is the nearest, of the most reliable and fast peers."""
         if self.helper_id is not None or self.is_broken:
             return
-        live_peers = {peer_id: peer for peer_id, peer in self._peers.items() if peer.is_live}
-        lowest_rank = min((peer.rank for peer in live_peers.values()), default=None)
-        for peer_id, peer in live_peers.items():
-            if peer.pong and peer.rank == lowest_rank:
+        ranks = {
+            peer_id: (*peer.rank, self.speeds.slowdowns[peer_id])
+            for peer_id, peer in self._peers.items()
+            if peer.is_live
+        }
+        for peer_id in self._answered_ids:
+            peer = self._peers[peer_id]
+            if peer.pong and peer.is_live and ranks[peer_id] == min(ranks.values()):
                 key = HelperKey(
                     self.job_id, peer.pong.public_key, peer.pong.signature, self.repeated_model
                 )

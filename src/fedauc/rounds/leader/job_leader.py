@@ -143,7 +143,7 @@ class JobLeader(EpochLeader):
         opened, updates, masking = yield from self._round.run(*self._prepared, generator)
         snapshot = yield from self._driver.apply_sum(opened, timer)
         self.participation.select_deferred_members(snapshot.is_waiting_round)
-        if not (snapshot.is_final or snapshot.is_repeated):
+        if not (snapshot.is_final or snapshot.is_repeated) and self._epochs.successor_id is None:
             if timer.phase_seconds["collect"] < MAX_PROPOSING_COLLECTION_SECONDS:
                 self._propose_iterate(snapshot)
             self._prepare_round(self._state.version + 1)

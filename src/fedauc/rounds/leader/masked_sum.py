@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedauc.masking.helper import compute_plan_digest
 from fedauc.masking.leader import LeaderAggregator, compute_slots
-from fedauc.masking.plan import Route, SumPlan
+from fedauc.masking.plan import Integers, Route, SumPlan
 from fedauc.masking.screener import ScreeningResult
 from fedauc.masking.shares import SumShare, add_partial_sums
 from fedauc.masking.summaries import HEADER_DTYPE
@@ -53,8 +53,11 @@ class MaskedSum:
         )
         epochs.send_request(epochs.helper_id, message)
 
-    def add_updates(self, batches: Sequence[tuple[int, UpdateBatch]]) -> None:
-        """Take each member's first update on each route. `batches` has worker indexes."""
+    def add_updates(self, batches: Sequence[tuple[int, UpdateBatch]]) -> Integers:
+        """Return the slots of the updates that are their members' first on their routes.
+
+        Only those are taken. `batches` has worker indexes.
+        """
         messages = [message for _, message in batches]
         senders = np.fromiter(chain(*(item.member_indexes for item in messages)), np.int64)
         headers = np.frombuffer(b"".join([item.headers for item in messages]), HEADER_DTYPE)
@@ -73,6 +76,7 @@ class MaskedSum:
             products.reshape(len(senders), 2, -1)[positions],
         ):
             self._epochs.send_request(self._epochs.helper_id, AddKeys(self._epochs.epoch_id, keys))
+        return slots
 
     def locate_update(self, member_index: int) -> tuple[int, bytes]:
         """Return the worker index and the digest of the member's update that was checked."""

@@ -22,6 +22,7 @@ from fedauc.rounds.messages.worker_messages import (
     SumGradients,
     UpdateBatch,
 )
+from fedauc.rounds.policy.helper_speed import RouteTimer
 from fedauc.rounds.state.records import Masking, UpdateRecord
 from fedauc.training.contract.interface import OpenedSum
 
@@ -111,12 +112,16 @@ class SumRound:
     def _collect_updates(self, masked_sum: MaskedSum) -> Steps[int]:
         """Return the screener's replica ID when the round closes."""
         participation, epochs = self._context.participation, self._context.epochs
+        get_time = self._environment.get_monotonic_time
+        route_timer = RouteTimer(len(masked_sum.aggregator.checked_slots), get_time())
         while True:
-            self._check_updates(masked_sum)
+            self._check_updates(masked_sum, route_timer)
             deadline = participation.advance_round() if self.is_collecting else None
             if deadline is None and (screener_id := epochs.select_screener()) is not None:
                 self.is_collecting = False
                 if not masked_sum.aggregator.is_awaiting_helper():
+                    if route_seconds := route_timer.measure_routes(get_time()):
+                        epochs.record_collection(route_seconds)
                     return screener_id
             self._request_lost_uploads(masked_sum)
             yield min(self._upload_deadline, math.inf if deadline is None else deadline)
@@ -130,16 +135,18 @@ class SumRound:
                 names = [self._context.member_names[index] for index in indexes]
                 self._environment.broadcast_message(RequestUploads(names))
 
-    def _check_updates(self, masked_sum: MaskedSum) -> None:
+    def _check_updates(self, masked_sum: MaskedSum, route_timer: RouteTimer) -> None:
         participation, aggregator = self._context.participation, masked_sum.aggregator
-        upload_deadline = self._environment.get_monotonic_time() + UPLOAD_SILENCE_SECONDS
+        now = self._environment.get_monotonic_time()
+        upload_deadline = now + UPLOAD_SILENCE_SECONDS
         if self._batches:
-            masked_sum.add_updates(self._batches)
+            route_timer.record_arrivals(masked_sum.add_updates(self._batches), now)
             self._batches = []
             self._upload_deadline = min(self._upload_deadline, upload_deadline)
         passed, failed = aggregator.check_updates()
         if member_indexes := passed.tolist() + failed.tolist():
             self._upload_deadline = upload_deadline
+            route_timer.record_checks(member_indexes, now)
             participation.record_answers(member_indexes)
             participation.record_reports(passed, aggregator.get_row_counts(passed))
         for member_index in failed.tolist():

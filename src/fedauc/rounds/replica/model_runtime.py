@@ -31,6 +31,7 @@ from fedauc.rounds.leader.submission import QueuedStart, create_announcement
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.messages.role_messages import RoleFailure, RoleReply, RoleResult
 from fedauc.rounds.messages.worker_messages import Failure, MemberReport, Presence, RoundMessage
+from fedauc.rounds.policy.helper_speed import HelperSpeeds
 from fedauc.rounds.policy.promotion import prepare_review
 from fedauc.rounds.policy.quorum import describe_missed_deadline
 from fedauc.rounds.replica.model_feed import ModelFeed
@@ -94,7 +95,7 @@ class ModelRuntime:
         self._barrier_index = 0  # Rounds wait until this index is applied.
         self._leader: EpochLeader | None = None
         self._start: QueuedStart | None = None
-        self._epochs = Epochs(environment, 0)
+        self._epochs = Epochs(environment, 0, HelperSpeeds())
         self._is_epoch_unused = False  # Started for an announced job, and has had no leader.
         self._abort: JobAborted | None = None
         self._repetition: tuple[RoundRepeated, float] | None = None  # And when it was applied.
@@ -170,7 +171,8 @@ class ModelRuntime:
 
     def end_term(self) -> None:
         self._abort, self._refinement, self._deadline = None, None, math.inf
-        self._reports, self._epochs = ReportCollector(0), Epochs(self._environment, 0)
+        self._reports = ReportCollector(0)
+        self._epochs = Epochs(self._environment, 0, HelperSpeeds())
         self.stop_rounds()
 
     def stop_rounds(self) -> None:
@@ -199,7 +201,7 @@ class ModelRuntime:
         if isinstance(record, VersionCommitted):
             self.record_reader.cache_snapshot(log_index, record.snapshot)
             self.committed_version = record
-            self._epochs.record_commit()
+            self._epochs.record_commit(record.snapshot.is_final)
             if record.snapshot.is_final:
                 self._close_leader()
 
@@ -255,7 +257,8 @@ class ModelRuntime:
 
     def _start_epoch(self, job_id: int) -> None:
         if self._epochs.job_id != job_id:
-            self._epochs, self._refinement = Epochs(self._environment, job_id), None
+            self._epochs = Epochs(self._environment, job_id, self._epochs.speeds)
+            self._refinement = None
         index = self.state.job_state.repetition_index if self.state.get_running_job() else 0
         self._epochs.repeated_model = self.feed.create_model(index) if index else None
         if self._refinement:

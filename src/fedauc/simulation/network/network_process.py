@@ -49,6 +49,9 @@ class NetworkProcess:
         arguments = source, destination, port, listen_port, host
         return int(self._call_process(PeerNetwork.open_link_proxy, *arguments))
 
+    def set_link_rate(self, machine: Machine, megabits_per_second: float) -> None:
+        self._call_process(PeerNetwork.set_link_rate, machine, megabits_per_second)
+
     def isolate(self, replica_ids: Iterable[int]) -> None:
         self._call_process(PeerNetwork.isolate, list(replica_ids))
 

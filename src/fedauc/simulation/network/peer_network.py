@@ -69,6 +69,10 @@ class PeerNetwork:
         """Return a port that leads to `port` through the links of two machines."""
         return await self._listen(_Route(source, destination, port, host=host), listen_port)
 
+    def set_link_rate(self, machine: Machine, megabits_per_second: float) -> None:
+        for links in self._uplinks, self._downlinks:
+            links[machine].bytes_per_second = megabits_per_second * 1e6 / 8
+
     def isolate(self, replica_ids: Iterable[int]) -> None:
         for replica_id in replica_ids:
             self._is_reachable[replica_id].clear()
