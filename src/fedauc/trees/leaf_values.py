@@ -15,7 +15,6 @@ from numpy.typing import NDArray
 from fedauc.algorithms.sampling import compute_inclusion_probabilities, draw_systematic_sample
 from fedauc.algorithms.scores import interpolate_table
 from fedauc.trees.growth_rates import GrowthRates
-from fedauc.trees.nodes import Nodes
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.splitting import OpenedSums
@@ -33,9 +32,8 @@ CORRELATION_ROW_COUNT = 1500  # Per class.
 def compute_leaf_values(
     request: RoundRequest,
     sums: OpenedSums,
-    step_rows: Sequence[ScoredRows],
+    correlations: NDArray[np.float64],
     rates: GrowthRates,
-    generator: np.random.Generator,
 ) -> NDArray[np.float64]:
     """A leaf that should become no rule gets 0."""
     end = 2 * len(request.proposed_values)
@@ -50,22 +48,17 @@ def compute_leaf_values(
     curvatures = (masses * complements + sums.ridge)[kept]
     steps = ((shrinkages * residuals)[kept] / curvatures).clip(-MAX_NEWTON_STEP, MAX_NEWTON_STEP)
 
-    matrix = _estimate_correlations(
-        request, request.leaves.select_nodes(kept), step_rows, generator
-    )
+    matrix = correlations[np.ix_(kept, kept)]
     np.fill_diagonal(matrix, rates.joint_rate / rates.learning_rate)
     values, roots = np.zeros(len(masses)), np.sqrt(curvatures)
     values[kept] = rates.joint_rate * np.linalg.solve(matrix, roots * steps) / roots
     return values.clip(-MAX_NEWTON_STEP, MAX_NEWTON_STEP)
 
 
-def _estimate_correlations(
-    request: RoundRequest,
-    nodes: Nodes,
-    step_rows: Sequence[ScoredRows],
-    generator: np.random.Generator,
+def estimate_correlations(
+    request: RoundRequest, step_rows: Sequence[ScoredRows], generator: np.random.Generator
 ) -> NDArray[np.float64]:
-    """Rows count by their coefficients. A node with few rows has correlations near 0."""
+    """Rows count by their coefficients. A leaf with few rows has correlations near 0."""
     samples, class_weights = [], []
     for rows, table in zip(step_rows, request.tables, strict=True):
         coefficients = interpolate_table(table, rows.exact_scores) + 1e-9
@@ -74,7 +67,7 @@ def _estimate_correlations(
         samples.append(rows.bins[indexes])
         class_weights.append(coefficients[indexes] / probabilities[indexes] / coefficients.sum())
     weights = (np.concatenate(class_weights) / 2).astype(np.float32)
-    matches = nodes.match_rows(np.concatenate(samples)).astype(np.float32)
+    matches = request.leaves.match_rows(np.concatenate(samples)).astype(np.float32)
     matches -= weights @ matches / weights.sum()
     matches *= np.sqrt(weights)[:, None]
     covariances = (matches.T @ matches).astype(np.float64)
