@@ -58,6 +58,17 @@ class EvaluationWorkload(SystemWorkload):
             statuses = [member.status for member in record.result.members]
             counts["excluded from an evaluation"] += "excluded" in statuses
 
+    def _is_expected_failure(self, reason: str) -> bool:
+        """A result must be refused if it adds only the member that an earlier result excluded."""
+        records = (decode_record(entry.data) for entry in self._cluster.checker.committed)
+        return any(
+            f"those of job {record.job_id} by" in reason and f"rows of {member.name};" in reason
+            for record in records
+            if isinstance(record, EvaluationCommitted)
+            for member in record.result.members
+            if member.status == "excluded"
+        )
+
     def _compute_update(
         self, compute_gradients: ComputeUpdate, assignment: Assignment, model: RoundModel
     ) -> LocalUpdate:

@@ -136,11 +136,14 @@ class SystemWorkload:
         ):
             raise ViolationError("the replicas' states differ")
         for job in models[0].jobs:
-            if job.state == "failed":
+            if job.state == "failed" and not self._is_expected_failure(job.reason):
                 raise ViolationError(f"job {job.job_id} failed: {job.reason}")
             self._cluster.counts[f"job {job.state}"] += 1
         self._cluster.counts["manual promotion"] += len(models[0].manual_promotions)
         self._cluster.counts["version"] += models[0].version
+
+    def _is_expected_failure(self, reason: str) -> bool:
+        return False
 
     def _have_members_seen_the_end(self) -> bool:
         assert self._last_job_id is not None

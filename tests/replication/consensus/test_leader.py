@@ -1,5 +1,5 @@
 from fedauc.replication.consensus.leader import MAX_BATCH_BYTES, MAX_IN_FLIGHT_BYTES
-from fedauc.replication.consensus.messages import AppendRequest
+from fedauc.replication.consensus.messages import AppendRequest, AppendResponse
 from tests.replication.support import DROP, ScriptedCluster
 
 
@@ -18,6 +18,26 @@ def test_silent_follower_is_sent_one_window_and_then_catches_up():
     assert sum(sent_sizes) == MAX_IN_FLIGHT_BYTES
     cluster.intercept = None
     assert cluster.read_from_all(indexes[-1]) == {data}
+
+
+def test_overtaken_response_does_not_make_a_silent_follower_responsive():
+    cluster = ScriptedCluster(3)
+    leader, silent_id = cluster.find_leader(), cluster.list_leader_first()[1]
+    responses = []
+
+    def record_response(sender_id, receiver_id, message):
+        if sender_id == silent_id and isinstance(message.body, AppendResponse):
+            responses.append(message)
+        return 0
+
+    cluster.intercept = record_response
+    cluster.scheduler.run_for(1.0)
+    cluster.intercept = lambda sender_id, *_: DROP if sender_id == silent_id else 0
+    cluster.scheduler.run_for(2.0)
+    leader.node.receive_message(silent_id, responses[0])
+    assert not leader.node.is_peer_responsive(silent_id)
+    leader.node.receive_message(silent_id, responses[-1])
+    assert leader.node.is_peer_responsive(silent_id)
 
 
 def test_followers_commit_without_waiting_for_the_disk_of_the_leader():

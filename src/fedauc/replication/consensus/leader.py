@@ -249,8 +249,8 @@ class Leader:
 
     def handle_response(self, peer_id: int, trust: Trust, response: AppendResponse) -> None:
         progress = self.progress[peer_id]
-        progress.response_time = self._state.now
-        progress.is_disconnected = False
+        if response.round_number >= progress.round_number:  # Else a newer one has overtaken it.
+            progress.response_time, progress.is_disconnected = self._state.now, False
         progress.trust = min(progress.trust, trust)
         progress.lacks_archive = response.lacks_archive
         if response.archive_seconds is None:
