@@ -1,5 +1,6 @@
 """Entry point. Command modules import their dependencies lazily, so start-up stays fast."""
 
+import gc
 import os
 import sys
 from typing import Annotated
@@ -77,6 +78,8 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # Arrow's own allocator keeps about 25 MiB per core (journal/decisions/member-memory.md).
     os.environ.setdefault("ARROW_DEFAULT_MEMORY_POOL", "system")
+    # At the default of 700, the full collections during the imports of `job submit` take 0.3 s.
+    gc.set_threshold(20_000)
     try:
         app()
     except (FedaucError, OSError) as error:

@@ -14,7 +14,13 @@ from fedauc.data.encoding.distinct_ids import convert_to_hashes, convert_to_keys
 from fedauc.data.encoding.row_ids import hash_ids
 from fedauc.data.features.spec import FeatureSpec, NumericFeature, normalize_column_name
 from fedauc.data.features.spellings import BOOLEAN_DIGITS, expand_java_code, fold_text
-from fedauc.data.splitting.row_hashes import Hashes, hash_text, map_column_names, mix_bits
+from fedauc.data.splitting.row_hashes import (
+    Hashes,
+    hash_text,
+    hash_texts,
+    map_column_names,
+    mix_bits,
+)
 
 
 class RowKey(msgspec.Struct, frozen=True):
@@ -66,8 +72,8 @@ def _hash_numbers(batch: Batch, column: str) -> Hashes:
 
 
 def _hash_texts(batch: Batch, column: str) -> Hashes:
-    texts, indexes = batch.read_categories(column)
-    return np.fromiter(map(_hash_category, texts), np.uint64, len(texts))[indexes]
+    texts, indexes = batch.read_dictionary(column)
+    return hash_texts(texts, _hash_category).take(indexes)
 
 
 @lru_cache(maxsize=1 << 15)

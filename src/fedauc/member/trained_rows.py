@@ -28,8 +28,10 @@ from fedauc.data.encoding.distinct_ids import convert_to_hashes
 from fedauc.data.encoding.row_ids import MISSING_ID_HASH
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.partitions.samples import Partition
+from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.splitting.report_filter import hash_inputs
 from fedauc.data.splitting.row_hashes import Hashes, Mask
+from fedauc.data.threads import BATCH_THREAD_COUNT, create_array_executor
 from fedauc.errors import FedaucError, describe_error
 from fedauc.files import sync_path, write_private_file
 from fedauc.member.row_keys import RowKey, create_row_key, hash_sampled_ids
@@ -160,7 +162,9 @@ def describe_trained_rows(partitions: Sequence[Partition], spec: FeatureSpec) ->
         for item in unhashed
         for start in range(0, len(item.sample), _HASHED_ROW_COUNT)
     )
-    hashes = np.concatenate([np.empty(0, np.uint64), *map(key.hash_values, batches)])
+    with create_array_executor() as executor:
+        tasks = submit_ahead(executor, key.hash_values, batches, BATCH_THREAD_COUNT)
+        hashes = np.concatenate([np.empty(0, np.uint64), *(task.result() for _, task in tasks)])
     for item in unhashed:
         _value_hashes[item] = key, hashes[: len(item.sample)].copy()
         hashes = hashes[len(item.sample) :]

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 from numba import njit
 from numba.core.caching import FunctionCache
+from numba.core.runtime import rtsys
 from numba.cpython.unsafe.numbers import trailing_zeros
 
 from fedauc.algorithms.scores import GRID_POINTS_PER_UNIT, SCORE_LIMIT
@@ -26,8 +27,10 @@ class _OptionalCache(FunctionCache):
     """Numba writes its cache without a sync, so a power loss or a full disk can damage it."""
 
     def load_overload(self, signature, target_context):
+        """The base class also imports all that the compiler needs, which takes 0.6 s."""
+        rtsys.initialize(target_context)
         try:
-            return super().load_overload(signature, target_context)
+            return self._load_overload(signature, target_context)
         except Exception:  # Unpickling can raise anything.
             with suppress(OSError):
                 self.flush()

@@ -1,10 +1,12 @@
 import string
 
+import pyarrow as pa
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fedauc.data.encoding.text_matching import MIN_VECTOR_LENGTH, find_indexes
 from fedauc.data.features.spellings import PLAIN_TEXT, compute_key, expand_java_code
-from fedauc.data.features.value_matching import MIN_VECTOR_LENGTH, KeyRules, ValueMatcher
+from fedauc.data.features.value_matching import KeyRules, ValueMatcher
 
 PLAIN_TEXTS = st.from_regex(PLAIN_TEXT, fullmatch=True)
 TEXTS = st.one_of(
@@ -32,4 +34,5 @@ def test_many_texts_get_the_indexes_of_single_ones(values, texts, bucket_count, 
     matcher = ValueMatcher(values, bucket_count, rules)
     listed = [value for value in values if isinstance(value, str)]
     texts = (texts + listed + [text.swapcase() for text in listed]) * MIN_VECTOR_LENGTH
-    assert matcher.find_indexes(texts).tolist() == list(map(matcher.find_index, texts))
+    cells = pa.array(["sliced off", *texts])[1:]
+    assert find_indexes(matcher, cells).tolist() == list(map(matcher.find_index, texts))

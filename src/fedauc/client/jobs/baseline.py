@@ -23,6 +23,7 @@ from fedauc.data.errors import DataError
 from fedauc.data.features.spec import FeatureSpec, normalize_column_name
 from fedauc.data.holdout.parts import SplitHoldout
 from fedauc.data.splitting.row_hashes import Mask, compute_group_ids
+from fedauc.data.threads import create_array_executor
 from fedauc.errors import FedaucError, escape_text
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec
@@ -33,6 +34,8 @@ from fedauc.training.holdout.parts import compute_report_mask
 from fedauc.trees.used_columns import list_used_columns
 
 BLOCK_ROW_COUNT = 1 << 14
+# Over all threads. The rules' loop and the network's products release the GIL.
+MAX_INPUT_BYTES, MAX_THREAD_COUNT = 1 << 28, 8
 
 
 class ScoredBaseline(NamedTuple):
@@ -139,8 +142,14 @@ def _score_report_rows(
     indexes, labels = np.flatnonzero(is_report), holdout.labels[is_report]
     encode_rows = _create_row_encoder(model, holdout)
     blocks = np.split(indexes, range(BLOCK_ROW_COUNT, len(indexes), BLOCK_ROW_COUNT))
-    with threadpool_limits(1, "blas"):  # Idle BLAS threads would spin while rows are encoded.
-        parts = [scorer.compute_scores(encode_rows(block)) for block in blocks]
+    block_bytes = 4 * BLOCK_ROW_COUNT * model.feature_spec.input_width
+    thread_count = int(np.clip(MAX_INPUT_BYTES // block_bytes, 1, MAX_THREAD_COUNT))
+    thread_count = 1 if module else thread_count  # A module may not be thread-safe.
+    with (
+        threadpool_limits(1, "blas"),  # Idle BLAS threads would spin while rows are encoded.
+        create_array_executor(thread_count) as executor,
+    ):
+        parts = list(executor.map(lambda block: scorer.compute_scores(encode_rows(block)), blocks))
     scores = np.concatenate(parts, dtype=np.float32)
     if not np.isfinite(scores).all():
         raise ModelFileError("it gives a row a score that is not finite")
@@ -157,7 +166,7 @@ def _create_row_encoder(model: TrainedModel, holdout: Holdout) -> Callable[[Inde
     is_used = [feature.column in names for feature in spec.features]
     used_spec = FeatureSpec(tuple(compress(spec.features, is_used)))
     is_used_input = np.repeat(is_used, [feature.width for feature in spec.features])
-    batches = [replace(batch, cells=batch.cells.select(names)) for batch in holdout.batches]
+    batches = [batch.select_columns(names) for batch in holdout.batches]
     table = replace(holdout, spec=used_spec, batches=batches)
 
     def encode_rows(indexes: Indexes) -> FloatArray:

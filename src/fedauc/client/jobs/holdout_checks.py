@@ -42,7 +42,7 @@ from fedauc.data.features.spec import (
     normalize_column_name,
 )
 from fedauc.data.fitting.inference import Column, UnusableColumnError, infer_column
-from fedauc.data.fitting.profiling import PROFILE_ROW_COUNT, profile_table
+from fedauc.data.fitting.profiling import PROFILE_ROW_COUNT, profile_columns
 from fedauc.data.splitting.row_hashes import Mask, decode_days, map_column_names, sum_cell_hashes
 from fedauc.errors import FedaucError
 from fedauc.protocol.data_report import DataFinding
@@ -124,7 +124,7 @@ def list_recent_columns(holdout: Holdout) -> list[DataFinding]:
     # The hashes order the rows of one day at random. The table may be sorted by channel or label.
     order = np.lexsort((holdout.row_hashes, decode_days(holdout.row_hashes)))
     rows = np.sort(order[-PROFILE_ROW_COUNT:])
-    newest = profile_table(list(holdout.take_rows(rows)), FeatureSpec(features))
+    newest = profile_columns(list(holdout.take_rows(rows)), FeatureSpec(features))
     findings = []
     for feature in features:
         share, newest_share = (
@@ -169,7 +169,7 @@ def _profile_columns(
             )
     if not features:
         return TableStatistics(0, {})
-    return profile_table(holdout.batches, FeatureSpec(tuple(features)))
+    return profile_columns(holdout.batches, FeatureSpec(tuple(features)))
 
 
 def list_score_findings(

@@ -1,8 +1,13 @@
 """One submission of a job, as a pipeline. Each stage starts as soon as its input exists:
 
-    spec and split     -> members read their files; the promoted model scores the report rows
+    spec and split     -> reference chunks, and the report filter
     each chunk         -> its upload, unless the leader has it
     reference chunks   -> the leader computes the initial snapshot
+    report filter      -> members read their files
+    both of those      -> the promoted model scores the report rows
+
+The scoring waits because it would delay the leader and the members through the GIL. If several
+stages fail, the error is that of the first in this order: chunks, report filter, scoring.
 
 Only the final `SubmitJob` creates the job. Its answer names the chunks that a new leader lacks.
 `StageJob` takes its place if the job is to start later.
@@ -55,6 +60,7 @@ class JobUpload:
         self._attempt_id = uuid.uuid4().hex
         self._enrollment, self._tasks = enrollment, list[asyncio.Future[Any]]([enrollment])
         self._has_ended = False
+        self._has_reference, self._has_filter = asyncio.Event(), asyncio.Event()
         self._chunks: dict[bytes, bytes] = {}  # By digest.
         self._stored_digests: set[bytes] = set()
         self._feature_spec: FeatureSpec  # With the complete report filter, which no chunk needs.
@@ -106,12 +112,17 @@ class JobUpload:
         holdout = await asyncio.to_thread(adapt_job_table, spec, holdout, parent, fraud_ceiling)
         resolved = resolve_model(spec, parent, holdout.spec, fraud_ceiling)
         arguments = spec, request_id, holdout, parent, fraud_ceiling, on_chunk, on_reference
-        _, request, scored, chain_baseline = await asyncio.gather(
-            self._complete_feature_spec(resolved, holdout),
-            asyncio.to_thread(create_request, *arguments),
-            self._score_baseline(holdout),
-            self._score_chain_baseline(summary, parent, holdout),
+        self._tasks += (
+            request_task := asyncio.ensure_future(asyncio.to_thread(create_request, *arguments)),
+            filter_task := asyncio.ensure_future(self._complete_feature_spec(resolved, holdout)),
+            baseline_task := asyncio.ensure_future(self._score_baseline(holdout)),
+            chain_task := asyncio.ensure_future(
+                self._score_chain_baseline(summary, parent, holdout)
+            ),
         )
+        request = await request_task
+        await filter_task
+        scored, chain_baseline = await baseline_task, await chain_task
         # The table digests come from a second read of the files.
         if changes := file_versions ^ await asyncio.to_thread(read_file_versions, spec):
             raise _create_change_error(max(changes)[0])
@@ -153,6 +164,7 @@ class JobUpload:
         holdout = await asyncio.to_thread(extend_report_filter, holdout)
         self._feature_spec = holdout.spec
         self._start_task(self._announce_job, spec)
+        self._has_filter.set()
 
     async def _announce_job(self, spec: JobSpec) -> None:
         feature_spec = msgspec.structs.replace(self._feature_spec, split=None)
@@ -160,11 +172,17 @@ class JobUpload:
         await self._call_leader(request, NoneType)
 
     async def _request_snapshot(self, request: api.SubmitJob) -> None:
+        self._has_reference.set()
         await self._call_leader(api.PrepareJob(request), NoneType)
+
+    async def _wait_for_scoring(self) -> None:
+        await self._has_reference.wait()
+        await self._has_filter.wait()
 
     async def _score_baseline(self, holdout: SplitHoldout) -> ScoredBaseline | None:
         if self._promoted is None:
             return None
+        await self._wait_for_scoring()
         scored = await asyncio.to_thread(score_baseline, self._spec, self._promoted, holdout)
         if self._spec.promote:
             refuse_inverted_labels(str(self._spec.holdout), scored.findings)
@@ -183,6 +201,7 @@ class JobUpload:
         model = TrainedModel(
             **msgspec.structs.asdict(await self._call_leader(request, StoredModel))
         )
+        await self._wait_for_scoring()
         scored = await asyncio.to_thread(score_chain_baseline, self._spec, model, holdout)
         if scored is None:
             return None

@@ -38,6 +38,9 @@ if TYPE_CHECKING:
     from fedauc.client.jobs.upload import JobUpload
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
+# PyArrow and Numba would slow the start of every other command. A submission imports them in a
+# thread, while it waits for the leader.
+_UPLOAD_MODULE, _RULES_MODULE = "fedauc.client.jobs.upload", "fedauc.trees.bin_table"
 
 logger = logging.getLogger(__name__)
 
@@ -256,11 +259,12 @@ class AsyncCluster:
 
     async def _find_repeated_job(self, spec: JobSpec, request_id: str) -> api.Job | None:
         """This needs no model, because the job's table may not suit the one promoted since."""
-        from fedauc.client.jobs.submission import check_repeated_request
-        from fedauc.rounds.leader.submission import SubmissionError
-
         request = api.ListJobs(spec.model_name, request_id=request_id)
         if job := next(iter(await self._call_leader(request, list[api.Job])), None):
+            await _import_modules(_UPLOAD_MODULE)
+            from fedauc.client.jobs.submission import check_repeated_request
+            from fedauc.rounds.leader.submission import SubmissionError
+
             try:
                 await asyncio.to_thread(check_repeated_request, spec, job)
             except SubmissionError as error:
@@ -271,28 +275,27 @@ class AsyncCluster:
     async def _start_submission(self, spec: JobSpec) -> AsyncIterator[asyncio.Future[None]]:
         """Yield the task that publishes the roster."""
         enrollment = asyncio.create_task(self.publish_roster())
+        preload = asyncio.create_task(_import_modules(_UPLOAD_MODULE))
         try:
-            # PyArrow would slow the start of every other command. Here it loads while the client
-            # connects to the leader.
-            await asyncio.to_thread(importlib.import_module, "fedauc.client.jobs.upload")
             if spec.model_name != DEFAULT_MODEL:
                 await enrollment  # It may create the model.
             yield enrollment
         finally:
             enrollment.cancel()
-            await asyncio.gather(enrollment, return_exceptions=True)
+            await asyncio.gather(enrollment, preload, return_exceptions=True)
 
     async def _submit_new_job(
         self, spec: JobSpec, request_id: str, enrollment: asyncio.Future[None]
     ) -> api.Job:
-        from fedauc.client.jobs.submission import compute_staging_digest
-
         staged_type: Any = api.StagedJob | None
         staged, version = await asyncio.gather(
             self._call_leader(api.GetStagedJob(spec.model_name), staged_type),
             self.get_promoted_version(spec.model_name),
         )
         if staged:
+            await _import_modules(_UPLOAD_MODULE)
+            from fedauc.client.jobs.submission import compute_staging_digest
+
             reason = "it has other settings or tables"
             if staged.staging_digest == await asyncio.to_thread(compute_staging_digest, spec):
                 await enrollment
@@ -314,10 +317,13 @@ class AsyncCluster:
         send_job: Callable[["JobUpload"], Awaitable[Result]],
     ) -> Result:
         """Start again if a version is promoted meanwhile, because the request depends on it."""
-        from fedauc.client.jobs.upload import JobUpload
-
         while True:
-            models = await self._get_job_models(spec, promoted_version)
+            models, _ = await asyncio.gather(
+                self._get_job_models(spec, promoted_version),
+                _import_modules(_UPLOAD_MODULE, *([_RULES_MODULE] if promoted_version else [])),
+            )
+            from fedauc.client.jobs.upload import JobUpload
+
             try:
                 return await send_job(
                     JobUpload(self._call_leader, self._upload_window, spec, *models, enrollment)
@@ -349,6 +355,11 @@ class AsyncCluster:
 
     async def _call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
         return await self._connection.call_leader(_validate_request(request), result_type)
+
+
+async def _import_modules(*names: str) -> None:
+    for name in names:
+        await asyncio.to_thread(importlib.import_module, name)
 
 
 def _get_timestamp(time: datetime) -> float:

@@ -5,7 +5,7 @@
 - Each error names the file, the row and the column.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Literal, Self
@@ -35,6 +35,9 @@ _GROUP_SEPARATORS = " '\u00a0\u202f\u2019"
 # The first `pa.array` call imports pandas if it is installed, which takes 0.5 s. At import time,
 # that delays a member's start and not its first job.
 _COMMON_MISSING_CELLS = pa.array([*MISSING_SPELLINGS, *map(str.upper, MISSING_SPELLINGS), "None"])
+_EMPTY_TEXT = pa.array([""])
+# No other text that starts with a letter is a number or a missing value.
+_VALID_WORDS = pa.array([*MISSING_SPELLINGS, *TRUE_SPELLINGS, *FALSE_SPELLINGS, "inf", "infinity"])
 
 
 @dataclass(frozen=True)
@@ -58,6 +61,9 @@ class Batch:
             row_numbers=self.row_numbers[rows],
             row_paths=None if self.row_paths is None else self.row_paths[rows],
         )
+
+    def select_columns(self, columns: Sequence[str]) -> Self:
+        return replace(self, cells=self.cells.select(columns))
 
     def decode_dictionaries(self) -> Self:
         """A dictionary would keep the values of rows that `take_rows` has left out."""
@@ -113,6 +119,13 @@ class Batch:
     def read_categories(
         self, column: str, keeps_point: Callable[[str], bool] | None = None
     ) -> tuple[list[str], NDArray[np.int32]]:
+        """Return `read_dictionary` with Python strings."""
+        spellings, indexes = self.read_dictionary(column, keeps_point)
+        return spellings.to_pylist(), indexes
+
+    def read_dictionary(
+        self, column: str, keeps_point: Callable[[str], bool] | None = None
+    ) -> tuple[pa.Array, NDArray[np.int32]]:
         """Return the text of the values and each row's index into it. Missing is empty text.
 
         `keeps_point` returns whether a cell such as `5.012` is a code that has this point.
@@ -129,8 +142,8 @@ class Batch:
                     texts = [
                         cell if cell == code or keeps_point(cell) else code for cell, code in pairs
                     ]
-                    return texts, indexes
-        return spellings.to_pylist(), indexes
+                    return pa.array(texts, pa.string()), indexes
+        return spellings, indexes
 
     def parse_numbers(self, column: str) -> ParsedNumbers:
         """Return the numbers, and a mask of the invalid cells (NaN) if there are any."""
@@ -187,7 +200,7 @@ class Batch:
         spellings = self._cast_to_text(column, spellings)
         if indexes.null_count:
             indexes = indexes.fill_null(len(spellings))
-            spellings = pa.concat_arrays([spellings, pa.array([""])])
+            spellings = pa.concat_arrays([spellings, _EMPTY_TEXT])
         return spellings.fill_null("") if spellings.null_count else spellings, indexes.to_numpy()
 
     def create_cell_error(self, reason: str, column: str, index: int) -> DataError:
@@ -244,6 +257,16 @@ def _parse_text(
 ) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
     """Return the numbers and the mask of invalid cells."""
     text = pc.utf8_lower(pc.utf8_trim_whitespace(text))
+    is_word = pc.and_not(pc.match_substring_regex(text, "^[a-z]"), pc.is_in(text, _VALID_WORDS))
+    numbers, is_invalid = np.full(len(text), np.nan), np.array(is_word)
+    if len(rows := np.flatnonzero(~is_invalid)):
+        numbers[rows], is_invalid[rows] = _parse_lowercase_text(text.take(rows), decimal_mark)
+    return numbers, is_invalid
+
+
+def _parse_lowercase_text(
+    text: pa.Array, decimal_mark: DecimalMark | None
+) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
     text = pc.replace_substring(text, "\u2212", "-")
     is_missing = pc.is_in(text, pa.array(MISSING_SPELLINGS))
     # Accounting exports write a negative amount as `(12.50)` or `12.50-`.

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.data.batches.batch import Batch
+from fedauc.data.encoding.text_matching import find_indexes
 from fedauc.data.features.spec import (
     LOOKUP_INPUT_UNIT,
     CategoricalFeature,
@@ -131,10 +132,10 @@ class _CategoryEncoder:
 
     def encode_column(self, batch: Batch, inputs: NDArray[np.float32]) -> None:
         feature, output = self._feature, inputs[self._inputs]
-        spellings, rows = batch.read_categories(feature.column, self._keeps_point)
+        spellings, rows = batch.read_dictionary(feature.column, self._keeps_point)
         if feature.quantity:
-            output[0] = self._encode_quantities(feature.quantity, spellings)[rows]
-        encode_value_indexes(self._matcher.find_indexes(spellings)[rows], feature, output)
+            output[0] = self._encode_quantities(feature.quantity, spellings.to_pylist())[rows]
+        encode_value_indexes(find_indexes(self._matcher, spellings).take(rows), feature, output)
 
     def encode_text(self, text: str, row: NDArray[np.float32]) -> None:
         feature, index = self._feature, self._matcher.find_index(text)

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.data.features.spec import FeatureSpec
+from fedauc.data.threads import hash_row_blocks
 
 if TYPE_CHECKING:
     from fedauc.data.batches.batch import Batch
@@ -45,12 +46,13 @@ class Holdout:
         self, indexes: NDArray[np.intp], spec: FeatureSpec | None = None
     ) -> NDArray[np.float32]:
         """Return the rows at the ascending `indexes` in column-major order, for `spec` if given."""
+        from fedauc.data.batches.merging import merge_small_batches
         from fedauc.data.encoding.inputs import Encoder
 
         spec = spec or self.spec
         encoder, columns = Encoder(spec), np.empty((spec.input_width, len(indexes)), np.float32)
         start = 0
-        for batch in self.take_rows(indexes):
+        for batch in merge_small_batches(self.take_rows(indexes)):
             columns[:, start : (start := start + len(batch))] = encoder.encode_batch(batch).T
         return columns.T
 
@@ -100,12 +102,13 @@ def remove_repetitions(rows: MemberRows) -> MemberRows:
     the divisor must also divide the other class's copy counts.
     """
     samples, row_counts = [rows.positive, rows.negative], list(rows.row_counts)
-    groups = [np.unique_all(_compute_row_hashes(sample)) for sample in samples]
-    all_counts = np.concatenate([group.counts for group in groups])
-    for class_index, group in enumerate(groups):
-        counts = group.counts if len(group.counts) >= MIN_DIVISOR_ROW_COUNT else all_counts
+    hashes = [hash_row_blocks(_compute_row_hashes, sample) for sample in samples]
+    class_counts = [np.unique_counts(item).counts for item in hashes]
+    for class_index, own_counts in enumerate(class_counts):
+        is_large = len(own_counts) >= MIN_DIVISOR_ROW_COUNT
+        counts = own_counts if is_large else np.concatenate(class_counts)
         if len(counts) >= MIN_DIVISOR_ROW_COUNT and (divisor := int(np.gcd.reduce(counts))) > 1:
-            order = group.inverse_indices.argsort(kind="stable").reshape(-1, divisor)
+            order = hashes[class_index].argsort(kind="stable").reshape(-1, divisor)
             samples[class_index] = samples[class_index][np.sort(order[:, 0])]
             row_counts[class_index] //= divisor
     return MemberRows(samples[0], samples[1], (row_counts[0], row_counts[1]))

@@ -55,5 +55,6 @@ def compute_excess_errors(match_count: int, expected_count: float) -> float:
 def create_hash_filter(hashes: NDArray[np.uint64]) -> HashFilter:
     """`hashes` must be uniformly distributed and not empty."""
     bit_count = round(math.log2(len(hashes) / FALSE_MATCH_RATE))
-    prefixes = np.unique(hashes >> np.uint64(64 - bit_count)).astype(np.int64)
+    # Without the counts, NumPy would use a hash table, which is ten times slower than its sort.
+    prefixes = np.unique_counts(hashes >> np.uint64(64 - bit_count)).values.astype(np.int64)
     return HashFilter(bit_count, np.diff(prefixes, prepend=0).astype("<u4").tobytes())

@@ -17,6 +17,7 @@ from functools import cache, cached_property, lru_cache
 
 MISSING_CATEGORY = ""
 MISSING_SPELLINGS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n", "-", "?")
+_MISSING_KEYS = frozenset(MISSING_SPELLINGS) - {"na", "none"}  # Those two can be categories.
 TRUE_SPELLINGS = ("true", "t", "yes", "y")
 FALSE_SPELLINGS = ("false", "f", "no", "n")
 BOOLEAN_DIGITS = dict.fromkeys(TRUE_SPELLINGS, "1") | dict.fromkeys(FALSE_SPELLINGS, "0")
@@ -105,25 +106,39 @@ def compute_canonical_key(text: str) -> str:
 
 def merge_spellings(spelling_counts: Mapping[str, int]) -> Counter[str]:
     """Return the row count of each category, under the spelling that matches most of its rows."""
-    groups: dict[str, dict[str, int]] = {}
-    for text, count in spelling_counts.items():
-        key, spelling = compute_canonical_key(text), text
-        if key in MISSING_SPELLINGS and key not in ("na", "none"):
-            # Punctuation alone, such as `*`, can be a category.
-            key = spelling = text if text.strip() and not key else MISSING_CATEGORY
-        elif _NUMBER.fullmatch(key):
-            key = fold_text(text) if "." in key else key  # Version 1.10 is not 1.1.
-            spelling = key if text == text.strip() else text  # ONNX cannot trim a lookup value.
-        if group := groups.get(key):
-            group[spelling] = group.get(spelling, 0) + count
-        else:
-            groups[key] = {spelling: count}
+    # Most identifiers are the only spelling of their key, and need no group.
+    keys, spellings = list(map(str.lower, spelling_counts)), list(spelling_counts)
+    is_plain = list(map(bool, map(PLAIN_TEXT.fullmatch, spellings)))
+    for index, key in enumerate(keys):
+        if not is_plain[index] or key in _MISSING_KEYS:
+            keys[index], spellings[index] = _compute_group_key(spellings[index])
+    merged = dict(zip(keys, zip(spellings, spelling_counts.values(), strict=True), strict=True))
+    grouped_keys = merged.keys() & {"na", "none", MISSING_CATEGORY}
+    missing_keys = set(grouped_keys)
+    if len(merged) < len(keys):
+        grouped_keys.update(key for key, count in Counter(keys).items() if count > 1)
+    groups = {key: Counter[str]() for key in grouped_keys}
+    for key, spelling, count in zip(keys, spellings, spelling_counts.values(), strict=True):
+        if key in groups:
+            groups[key][spelling] += count
     # R and Python write a missing value as `NA` and `None`. Either is a category (North America)
     # only if the column also spells a missing value in another way.
-    keys = groups.keys() & {"na", "none", MISSING_CATEGORY}
-    if len(keys) == 1 and groups[key := keys.pop()].keys() & {"NA", "None"}:
-        groups[MISSING_CATEGORY] = {MISSING_CATEGORY: sum(groups.pop(key).values())}
-    return Counter({_select_spelling(group): sum(group.values()) for group in groups.values()})
+    if len(missing_keys) == 1 and groups[key := missing_keys.pop()].keys() & {"NA", "None"}:
+        del merged[key]
+        merged[MISSING_CATEGORY] = MISSING_CATEGORY, groups.pop(key).total()
+    merged |= {key: (_select_spelling(group), group.total()) for key, group in groups.items()}
+    return Counter(dict(merged.values()))
+
+
+def _compute_group_key(text: str) -> tuple[str, str]:
+    """Also return the spelling under which `text` counts in its group."""
+    key = compute_canonical_key(text)
+    if key in _MISSING_KEYS:  # Punctuation alone, such as `*`, can be a category.
+        return (text, text) if text.strip() and not key else (MISSING_CATEGORY, MISSING_CATEGORY)
+    if _NUMBER.fullmatch(key):
+        key = fold_text(text) if "." in key else key  # Version 1.10 is not 1.1.
+        return key, key if text == text.strip() else text  # ONNX cannot trim a lookup value.
+    return key, text
 
 
 def _select_spelling(counts: dict[str, int]) -> str:

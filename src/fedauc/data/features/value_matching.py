@@ -1,7 +1,7 @@
 """Matches a cell to a value of a categorical feature.
 
 Invariant: a cell that is not exactly a listed text is matched only by the hash of its key, which
-`client/onnx/hashes.py` computes from the same character tables.
+`client/onnx/hashes.py` and `encoding/text_matching.py` compute from the same character tables.
 
 A spec goes to every member, and a rare value may name a person. So a spec lists only frequent
 values, and the hash assigns all others to buckets. See journal/decisions/rare-values.md.
@@ -12,18 +12,14 @@ Stored models depend on `ValueMatcher.hash_text`.
 import operator
 import re
 import unicodedata
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import cache, cached_property, lru_cache
-from itertools import compress, repeat
 from typing import Literal, NamedTuple
 
 import mmh3
-import numpy as np
-from numpy.typing import NDArray
 
 from fedauc.data.features.spellings import (
     MISSING_SPELLINGS,
-    PLAIN_TEXT,
     CategoryMatcher,
     compute_key,
     expand_java_code,
@@ -34,7 +30,6 @@ from fedauc.data.features.spellings import (
 MAX_SHARP_S_COUNT = 4
 HASH_MODULUS = 2**31 - 1
 POSITION_FACTORS = tuple(mmh3.hash(str(index), signed=False) % HASH_MODULUS for index in range(256))
-MIN_VECTOR_LENGTH = 32  # Fewer texts do not repay the calls of NumPy.
 _SMALL_NUMBER = re.compile(r"-?0\.0000\d+", re.ASCII)
 
 # A listed text, or a digest: the lowest bits of a rare value's hash, after a leading 1. Only
@@ -95,27 +90,6 @@ class ValueMatcher:
                 return index
         return len(self.values) + text_hash % self.bucket_count if self.bucket_count else -1
 
-    def find_indexes(self, texts: list[str]) -> NDArray[np.intp]:
-        """Return `find_index` of each text, several times faster. Later matches have priority."""
-        if len(texts) < MIN_VECTOR_LENGTH:
-            return np.fromiter(map(self.find_index, texts), np.intp, len(texts))
-        hashes = self._hash_texts(texts)
-        indexes: Iterable[int] = repeat(-1)
-        if self.bucket_count:
-            indexes = (len(self.values) + hashes % self.bucket_count).tolist()
-        for modulus in reversed(self.digest_moduli):
-            digests = (modulus + text_hash % modulus for text_hash in hashes.tolist())
-            indexes = list(map(self.indexes_by_digest.get, digests, indexes))
-        indexes = map(self.indexes_by_hash.get, hashes.tolist(), indexes)
-        return np.fromiter(map(self.indexes_by_text.get, texts, indexes), np.intp, len(texts))
-
-    def _hash_texts(self, texts: list[str]) -> NDArray[np.int64]:
-        is_plain = list(map(bool, map(PLAIN_TEXT.fullmatch, texts)))
-        hashes, mask = np.empty(len(texts), np.int64), np.array(is_plain)
-        hashes[mask] = _hash_plain_texts(list(compress(texts, is_plain)))
-        hashes[~mask] = list(map(self.hash_text, compress(texts, (~mask).tolist())))
-        return hashes
-
     def find_value(self, value: Value) -> Value | None:
         index = self.find_index(value)
         return self.values[index] if 0 <= index < len(self.values) else None
@@ -146,23 +120,6 @@ def _hash_text(text: str, rules: KeyRules) -> int:
 def _hash_key(key: str) -> int:
     codes = map(hash_character, key)
     return int(sum(map(operator.mul, codes, POSITION_FACTORS))) % HASH_MODULUS
-
-
-def _hash_plain_texts(texts: list[str]) -> NDArray[np.int64]:
-    """Return `_hash_key` of the lower case of each of `texts`, which match `PLAIN_TEXT`."""
-    lengths = np.fromiter(map(len, texts), np.intp, len(texts))
-    starts, characters = lengths.cumsum() - lengths, "".join(texts).lower().encode()
-    positions = np.arange(len(characters)) - starts.repeat(lengths)
-    np.minimum(positions, len(POSITION_FACTORS), out=positions)
-    terms = _compute_ascii_terms().take(128 * positions + np.frombuffer(characters, np.uint8))
-    return np.add.reduceat(terms, starts) % HASH_MODULUS
-
-
-@cache
-def _compute_ascii_terms() -> NDArray[np.int64]:
-    """Return [position, character]. The last position stands for all that have no factor."""
-    codes = [hash_character(chr(code)) for code in range(128)]
-    return np.outer([*POSITION_FACTORS, 0], codes) % HASH_MODULUS
 
 
 def normalize_text(text: str, form: KeyForm) -> str:

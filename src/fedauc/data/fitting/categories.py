@@ -9,9 +9,11 @@ from collections import Counter
 from collections.abc import Mapping
 
 import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
 
 from fedauc.data.batches.batch import POINT_GROUPED_CODE
+from fedauc.data.encoding.text_matching import find_indexes
 from fedauc.data.features.spec import (
     MAX_BUCKET_COUNT,
     MAX_COUNTED_BUCKET_COUNT,
@@ -61,42 +63,41 @@ class CategoricalColumn:
         self._has_inherited_hashes = has_hashes = bool(parent and parent.has_unlisted_values)
         # An inherited digest of an unfolded `ß` matches no cell, so its value starts in a bucket.
         self._rules = KeyRules(parent.has_long_codes if parent and has_hashes else True)
-        self._counts: dict[str, int] = {}
-        for text, count in counts.items():
-            key = expand_java_code(text) if self._rules.expands_java_codes else text
-            self._counts[key] = self._counts.get(key, 0) + count
-
+        self._counts = _expand_java_codes(counts) if self._rules.expands_java_codes else counts
+        repeated = [text for text, count in self._counts.items() if count >= MIN_CATEGORY_ROWS]
         min_row_count = 0 if is_public else compute_min_listed_rows(counts.total())
         texts = [
             text
-            for text, count in self._counts.items()
-            if count >= MIN_CATEGORY_ROWS
-            and len(text) <= MAX_TEXT_LENGTH
-            and (count >= min_row_count or compute_key(text) in _IMPERSONAL_KEYS)
+            for text in repeated
+            if len(text) <= MAX_TEXT_LENGTH
+            and (self._counts[text] >= min_row_count or compute_key(text) in _IMPERSONAL_KEYS)
         ]
         texts.sort(key=lambda text: (-self._counts[text], compute_canonical_key(text), text))
         # The most frequent comes first. Each maps to the parent's value that matches it, if any.
         self.values: dict[Value, Value | None] = {}
-        matches: dict[str, Value | None] = {}
+        matches: dict[str, Value] = {}
         if parent:
-            find_value = parent.get_matcher().find_value
-            repeated = (text for text, n in self._counts.items() if n >= MIN_CATEGORY_ROWS)
-            matches = {text: find_value(text) for text in repeated}
+            values = (matcher := parent.get_matcher()).values
+            indexes = find_indexes(matcher, pa.array(repeated, pa.string())).tolist()
+            matches = {
+                text: values[index]
+                for text, index in zip(repeated, indexes, strict=True)
+                if 0 <= index < len(values)
+            }
         for text in texts:
             match = matches.get(text)
             self.values.setdefault(match if isinstance(match, str) else text, match)
         self._matched_values = set(matches.values())
         # Buckets serve only a column in which an unlisted value recurs.
-        repeated_count = sum(count >= MIN_CATEGORY_ROWS for count in self._counts.values())
-        has_buckets = not is_public and repeated_count > len(texts)
+        has_buckets = not is_public and len(repeated) > len(texts)
         self._hashed_count = len(self._counts) if has_buckets else 0
-        self._hidden_texts = self._counts.keys() - texts
+        self._listed_texts = set(texts)
 
     def may_hold_customers(self) -> bool:
         """Return whether the column would newly get buckets for many values of very few rows."""
         if not self._hashed_count or self._has_inherited_hashes:
             return False
-        counts = [self._counts[text] for text in self._hidden_texts]
+        counts = [count for text, count in self._counts.items() if text not in self._listed_texts]
         impersonal_count = sum(count for count in counts if count >= MIN_IMPERSONAL_ROWS)
         return len(counts) > MAX_CODE_COUNT and 2 * impersonal_count < sum(counts)
 
@@ -154,7 +155,8 @@ class CategoricalColumn:
         )
         if not feature.has_unlisted_values:
             return feature
-        rare_texts = self._counts.keys() - feature.get_matcher().indexes_by_text.keys()
+        listed_texts = feature.get_matcher().indexes_by_text
+        rare_texts = (text for text in self._counts if "." in text and text not in listed_texts)
         has_point_codes = any(map(re.compile(POINT_GROUPED_CODE).match, rare_texts))
         return replace(
             feature,
@@ -164,6 +166,15 @@ class CategoricalColumn:
             folds_sharp_s=self._rules.folds_sharp_s,
             key_form=self._parent.key_form if self._parent else "NFC",
         )
+
+
+def _expand_java_codes(counts: Counter[str]) -> Counter[str]:
+    if not any(expand_java_code(text) != text for text in counts if "." in text):
+        return counts
+    expanded = Counter[str]()
+    for text, count in counts.items():
+        expanded[expand_java_code(text)] += count
+    return expanded
 
 
 def create_categorical_features(

@@ -88,6 +88,8 @@ class Column:
         self.name = name
         self.batches = batches
         self._numbers: NDArray[np.floating] | None = None
+        self._spelling_counts: Counter[str] | None = None
+        self._category_counts = batches.category_counts if isinstance(batches, TableBatches) else {}
 
     @property  # In Python 3.11, `cached_property` would let only one thread parse at a time.
     def numbers(self) -> NDArray[np.floating]:
@@ -97,22 +99,18 @@ class Column:
             self._numbers = np.concatenate(parts)
         return self._numbers
 
-    @cached_property
+    @property
     def spelling_counts(self) -> Counter[str]:
-        counts: dict[str, int] = {}
-        for batch in self.batches:
-            spellings, indexes = batch.read_categories(self.name)
-            for spelling, count in zip(spellings, np.bincount(indexes).tolist(), strict=False):
-                counts[spelling] = counts.get(spelling, 0) + count
-        return Counter({spelling: count for spelling, count in counts.items() if count})
+        if self._spelling_counts is None:
+            self._spelling_counts = _count_spellings(self.batches, self.name)
+        return self._spelling_counts
 
-    @cached_property
+    @property
     def merged_counts(self) -> Counter[str]:
         """The result of `merge_spellings`. The caller must not modify it."""
-        cache = self.batches.category_counts if isinstance(self.batches, TableBatches) else {}
-        if self.name not in cache:
-            cache[self.name] = merge_spellings(self.spelling_counts)
-        return cache[self.name]
+        if self.name not in self._category_counts:
+            self._category_counts[self.name] = merge_spellings(self.spelling_counts)
+        return self._category_counts[self.name]
 
     def count_categories(self) -> Counter[str]:
         counts = self.merged_counts
@@ -132,6 +130,20 @@ class Column:
             if (is_invalid := batch.parse_numbers(self.name)[1]) is not None:
                 raise batch.create_number_error(self.name, int(is_invalid.argmax()), remedy)
         return self.numbers
+
+
+def _count_spellings(batches: Sequence[Batch], column: str) -> Counter[str]:
+    """The texts are in the order of their first occurrence in the batches' dictionaries."""
+    texts, counts = [], [np.empty(0, np.intp)]
+    for batch in batches:
+        spellings, indexes = batch.read_dictionary(column)
+        texts.append(spellings.cast(pa.large_string()))
+        counts.append(np.bincount(indexes, minlength=len(spellings)))
+    encoded = pa.chunked_array(texts, pa.large_string()).combine_chunks().dictionary_encode()
+    totals = np.bincount(encoded.indices.to_numpy(), np.concatenate(counts)).astype(np.intp)
+    rows = np.flatnonzero(totals)
+    pairs = zip(encoded.dictionary.take(rows).to_pylist(), totals[rows].tolist(), strict=True)
+    return Counter(dict(pairs))
 
 
 def is_named_as_code(column: str) -> bool:
@@ -233,8 +245,9 @@ def _is_serial_number(values: NDArray[np.floating]) -> bool:
 
 
 def _infer_identifier_column(column: Column) -> Counter[str]:
-    first_batch = Column(column.batches[:1], column.name)
-    if len(first_batch.spelling_counts) <= MAX_CATEGORIES:  # Counting a million values is slow.
+    spellings, indexes = column.batches[0].read_dictionary(column.name)
+    first_count = len(spellings.take(np.flatnonzero(np.bincount(indexes))).unique())
+    if first_count <= MAX_CATEGORIES:  # Counting a million values is slow.
         counts = column.count_categories()
         if len(counts) <= min(MAX_CODE_COUNT, counts.total() / MIN_CATEGORY_ROWS):
             return counts

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from typing import TypeGuard
 
 import numpy as np
+import pyarrow.compute as pc
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -26,14 +27,16 @@ def select_key_forms(
     spec: FeatureSpec, batches: Sequence[Batch], labels: NDArray[np.bool_]
 ) -> FeatureSpec:
     """A compatibility form that a feature of `spec` has inherited takes priority."""
-    if not any(map(_has_key_form, spec.features)):
-        return spec
-    samples = [_sample_rows(batches, mask) for mask in (labels, ~labels)]
+    # Every form gives an ASCII text the same hash.
+    columns = [feature.column for feature in spec.features if _has_key_form(feature)]
+    sampled_columns = [column for column in columns if not _is_ascii(batches, column)]
+    samples = [_sample_rows(batches, mask) for mask in (labels, ~labels) if sampled_columns]
 
     def update_feature(feature: Feature) -> Feature:
         if not _has_key_form(feature):
             return feature
-        counts = [Column(sample, feature.column).spelling_counts for sample in samples]
+        own_samples = samples if feature.column in sampled_columns else []
+        counts = [Column(sample, feature.column).spelling_counts for sample in own_samples]
         rules = feature.get_matcher().rules
         forms: tuple[KeyForm, ...] = ("NFKD", "NFKC") if rules.form == "NFKD" else ("NFKC", "NFKD")
         for form in forms:
@@ -46,6 +49,11 @@ def select_key_forms(
 
 def _has_key_form(feature: Feature) -> TypeGuard[CategoricalFeature]:
     return isinstance(feature, CategoricalFeature) and feature.has_unlisted_values
+
+
+def _is_ascii(batches: Sequence[Batch], column: str) -> bool:
+    dictionaries = (batch.read_dictionary(column)[0] for batch in batches)
+    return not any(pc.string_is_ascii(texts).false_count for texts in dictionaries)
 
 
 def _sample_rows(batches: Sequence[Batch], mask: NDArray[np.bool_]) -> list[Batch]:

@@ -6,12 +6,14 @@ from functools import lru_cache
 from itertools import compress
 
 import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
 from xxhash import xxh32_intdigest
 
 from fedauc.data.batches.batch import Batch
 from fedauc.data.encoding.labels import list_label_spellings
 from fedauc.data.encoding.sampling import RowSampler
+from fedauc.data.encoding.text_matching import find_indexes
 from fedauc.data.features.column_statistics import (
     DISTINCT,
     EXTREME_MAGNITUDES,
@@ -53,10 +55,7 @@ def profile_table(
     batches: Sequence[Batch], spec: FeatureSpec, label: str | None = None
 ) -> TableStatistics:
     """Takes only the spelling of `label`: the labels of the report rows must influence nothing."""
-    sampler = RowSampler((0, PROFILE_ROW_COUNT), seed=0)
-    for batch in batches:
-        sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
-    statistics = profile_sample(sampler, spec)
+    statistics = profile_columns(batches, spec)
 
     def find_typical_value(feature: Feature) -> str | float | None:
         if isinstance(feature, CategoricalFeature):
@@ -69,13 +68,23 @@ def profile_table(
             features, executor.map(find_typical_value, features), strict=True
         ):
             key = normalize_column_name(feature.column)
-            # The sample can miss a sparse column's values, but 0 means that the table has none.
-            count = statistics.columns[key].distinct_count or int(_has_values(batches, feature))
-            statistics.columns[key] = replace(
-                statistics.columns[key], typical_value=value, distinct_count=count
-            )
+            statistics.columns[key] = replace(statistics.columns[key], typical_value=value)
     has_label_f = any(label and "f" in list_label_spellings(batch, label) for batch in batches)
     return TableStatistics(statistics.row_count, statistics.columns, has_label_f)
+
+
+def profile_columns(batches: Sequence[Batch], spec: FeatureSpec) -> TableStatistics:
+    """Return what a comparison of two tables needs. The typical values are those of the sample."""
+    sampler = RowSampler((0, PROFILE_ROW_COUNT), seed=0)
+    for batch in batches:
+        sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
+    statistics = profile_sample(sampler, spec)
+    for feature in spec.features if statistics.row_count else ():
+        column = statistics.columns[key := normalize_column_name(feature.column)]
+        # The sample can miss a sparse column's values, but 0 means that the table has none.
+        count = column.distinct_count or int(_has_values(batches, feature))
+        statistics.columns[key] = replace(column, distinct_count=count)
+    return statistics
 
 
 def profile_sample(sampler: RowSampler, spec: FeatureSpec) -> TableStatistics:
@@ -154,7 +163,7 @@ def measure_unknown_shares(
 ) -> list[float]:
     """Return the share of each sample's rows whose text is neither missing nor a category."""
     texts = list(set[str]().union(*samples))
-    is_unmatched = (feature.get_matcher().find_indexes(texts) < 0).tolist()
+    is_unmatched = (find_indexes(feature.get_matcher(), pa.array(texts, pa.string())) < 0).tolist()
     unknown = {text for text in compress(texts, is_unmatched) if not _is_missing(text)}
     return [
         sum(map(counts.__getitem__, counts.keys() & unknown)) / max(counts.total(), 1)

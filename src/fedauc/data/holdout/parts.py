@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedauc.data.batches.batch import Batch
+from fedauc.data.batches.merging import merge_small_batches
 from fedauc.data.encoding.inputs import Encoder
 from fedauc.data.encoding.row_ids import hash_ids
 from fedauc.data.encoding.rows import Holdout
@@ -154,7 +155,9 @@ def _mark_report_rows(holdout: Holdout) -> Mask:
 
 
 def _set_report_filter(holdout: SplitHoldout, is_report: Mask, classes: list[Mask]) -> SplitHoldout:
-    parts = [(_hash_filter_keys(holdout, mask), is_report[mask]) for mask in classes]
+    is_hashed = np.logical_or.reduce(classes)
+    hashes = _hash_filter_keys(holdout, is_hashed)
+    parts = [(hashes[mask[is_hashed]], is_report[mask]) for mask in classes]
     spec = replace(holdout.spec, report_filter=create_report_filter(holdout.spec, parts))
     if spec.split and not spec.id_column:
         split = replace(spec.split, chance_match_share=bound_chance_match_share(parts[0][0]))
@@ -170,8 +173,11 @@ def _hash_filter_keys(holdout: Holdout, mask: Mask) -> Hashes:
             return hash_ids(batch, spec.id_column)
         return hash_inputs(encoder.encode_batch(batch), spec)
 
+    if spec.id_column:
+        id_batches = [batch.select_columns([spec.id_column]) for batch in holdout.batches]
+        holdout = dataclasses.replace(holdout, batches=id_batches)
     with create_array_executor() as executor:
-        batches = holdout.take_rows(np.flatnonzero(mask))
+        batches = merge_small_batches(holdout.take_rows(np.flatnonzero(mask)))
         return np.concatenate(list(executor.map(hash_batch, batches)))
 
 

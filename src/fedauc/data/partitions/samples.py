@@ -55,7 +55,8 @@ from fedauc.data.tables.reading import CsvTable, Table, open_table
 from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
 
 _SLACK_FACTOR = 2  # A sample may be this much larger than its plan.
-_ENCODED_ROW_COUNT = 1 << 13  # Per call. Bounds the encoder's temporary arrays.
+# Per call of the encoder. They bound its temporary arrays, and its calls of NumPy per row.
+_ENCODED_INPUT_COUNT, _ENCODED_ROW_RANGE = 1 << 22, (1 << 13, 1 << 15)
 
 
 class ColumnRequest(msgspec.Struct, frozen=True):
@@ -318,8 +319,10 @@ def encode_sample(sample: JobSample, spec: FeatureSpec, seed: int | None) -> Mem
     encoder, features = Encoder(spec), np.empty((len(rows), spec.input_width), np.float32)
 
     def list_tasks() -> Iterator[tuple[Batch, NDArray[np.intp]]]:
-        start = 0
-        for batch in merge_small_batches(_take_rows(sample.partitions, rows[order])):
+        # At a multiple of 32 rows, the inputs of one row would compete for a few cache lines.
+        start, size = 0, int(np.clip(_ENCODED_INPUT_COUNT // spec.input_width, *_ENCODED_ROW_RANGE))
+        batches = _take_rows(sample.partitions, rows[order], size // 32 * 32 + 16)
+        for batch in merge_small_batches(batches):
             yield batch, targets[start : (start := start + len(batch))]
 
     def encode_batch(task: tuple[Batch, NDArray[np.intp]]) -> None:
@@ -343,13 +346,15 @@ def _list_late_columns(table: Table, request: ColumnRequest, columns: Sequence[s
     return exclude_columns(columns, [request.label, *keys, *request.ranges, *text_numbers])
 
 
-def _take_rows(partitions: Sequence[Partition], rows: NDArray[np.intp]) -> Iterator[Batch]:
+def _take_rows(
+    partitions: Sequence[Partition], rows: NDArray[np.intp], max_batch_size: int
+) -> Iterator[Batch]:
     """`rows` are ascending indexes into the concatenated samples."""
     offset = 0
     for partition in partitions:
         start, end = rows.searchsorted([offset, offset + len(partition.sample)])
-        for first in range(start, end, _ENCODED_ROW_COUNT):
-            own = rows[first : min(first + _ENCODED_ROW_COUNT, end)] - offset
+        for first in range(start, end, max_batch_size):
+            own = rows[first : min(first + max_batch_size, end)] - offset
             is_contiguous = own[-1] - own[0] + 1 == len(own)  # A slice copies no cell.
             yield partition.sample.take_rows(slice(own[0], own[-1] + 1) if is_contiguous else own)
         offset += len(partition.sample)

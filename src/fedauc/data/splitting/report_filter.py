@@ -4,6 +4,8 @@ A row is recognized by its ID if the job has an `id_column`, and else by its enc
 report's legitimate rows are covered too, up to `MAX_FILTER_ROW_COUNT` rows in all.
 """
 
+from functools import partial
+
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -14,6 +16,7 @@ from fedauc.data.features.hash_filter import MAX_CHANCE_MATCH_SHARE as MAX_CHANC
 from fedauc.data.features.hash_filter import HashFilter, compute_excess_errors, create_hash_filter
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.splitting.row_hashes import MAX_COPY_COUNT, mix_bits
+from fedauc.data.threads import hash_row_blocks
 
 _BLOCK_ROW_COUNT = 256
 
@@ -32,7 +35,7 @@ def create_report_filter(
             if np.mean(counts[indexes] == 2) > MAX_CHANCE_MATCH_SHARE:
                 break
             is_report = is_report & (counts[indexes] == 1)
-        parts.append(np.unique(hashes[is_report]))
+        parts.append(np.unique_counts(hashes[is_report]).values)
     if not any(map(len, parts)):
         return None
     return replace(create_hash_filter(np.concatenate(parts)), has_both_classes=len(parts) == 2)
@@ -50,7 +53,7 @@ def remove_report_rows(
     samples, counts = [rows.positive, rows.negative], list(rows.row_counts)
     for index, sample in enumerate(samples[: 1 + report_filter.has_both_classes]):
         if id_hashes is None:
-            hashes = hash_inputs(sample, spec)
+            hashes = hash_row_blocks(partial(hash_inputs, spec=spec), sample)
         else:
             hashes = np.split(id_hashes, [len(rows.positive)])[index]
         is_removed = report_filter.match_hashes(hashes) & (hashes != 0)

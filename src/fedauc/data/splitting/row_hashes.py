@@ -5,18 +5,22 @@ Changing it would move rows that trained a stored model into the rows that evalu
 """
 
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from functools import lru_cache
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from fedauc.data.batches.batch import Batch
 from fedauc.data.encoding.days import MISSING_DAY, read_days
 from fedauc.data.encoding.row_ids import hash_ids
+from fedauc.data.encoding.text_matching import MIN_VECTOR_LENGTH, mark_plain_texts
 from fedauc.data.features.spec import normalize_column_name
 from fedauc.data.features.spellings import (
+    BOOLEAN_DIGITS,
     MISSING_SPELLINGS,
     compute_canonical_key,
     expand_java_code,
@@ -27,7 +31,9 @@ MAX_COPY_COUNT = 32  # More equal rows than this are not copies of one transacti
 
 Hashes = NDArray[np.uint64]
 Mask = NDArray[np.bool_]
-_TIMESTAMP = re.compile(r"(\d{4}-\d\d-\d\d)[ t]([\d:.]+)(?:z|\+00:?0*)?")
+_DATE = r"\d{4}-\d\d-\d\d"
+_TIMESTAMP = re.compile(rf"({_DATE})[ t]([\d:.]+)(?:z|\+00:?0*)?")
+_SPECIAL_KEYS = pa.array([*MISSING_SPELLINGS, *BOOLEAN_DIGITS])
 
 
 def hash_rows(
@@ -116,9 +122,12 @@ def divide_equal_rows(hashes: Hashes, labels: Mask, rule: SplitRule) -> Hashes:
 
 def hash_split_values(batch: Batch, column: str, expands_java_codes: bool = False) -> Hashes:
     """Return 0 for a row without a value."""
-    spellings, indexes = batch.read_categories(column)
-    texts = map(expand_java_code, spellings) if expands_java_codes else spellings
-    return np.fromiter(map(hash_text, texts), np.uint64)[indexes]
+    spellings, indexes = batch.read_dictionary(column)
+    return hash_texts(spellings, _hash_java_code if expands_java_codes else hash_text)[indexes]
+
+
+def _hash_java_code(text: str) -> int:
+    return hash_text(expand_java_code(text))
 
 
 def exclude_columns(columns: Iterable[str], table_columns: Iterable[str]) -> list[str]:
@@ -150,11 +159,27 @@ def hash_cells(batch: Batch, column: str) -> Hashes:
     cells = bits.astype(np.uint64)
     is_present = ~np.isnan(numbers)
     if is_text is not None:
-        spellings, indexes = batch.read_categories(column)
-        cells[is_text] = np.fromiter(map(hash_text, spellings), np.uint64)[indexes[is_text]]
+        spellings, indexes = batch.read_dictionary(column)
+        np.copyto(cells, hash_texts(spellings, hash_text).take(indexes), where=is_text)
         is_present |= is_text
     cells ^= np.uint64(xxh3_64_intdigest(normalize_column_name(column).encode()))
     return np.asarray(mix_bits(cells) * is_present)
+
+
+def hash_texts(texts: pa.Array, hash_function: Callable[[str], int]) -> Hashes:
+    """Return `hash_function` of each text, several times faster.
+
+    It must equal `hash_text` for every text that matches `PLAIN_TEXT` and is no boolean.
+    """
+    if len(texts) < MIN_VECTOR_LENGTH:
+        return np.fromiter(map(hash_function, texts.to_pylist()), np.uint64, len(texts))
+    keys, hashes = pc.ascii_lower(texts), np.empty(len(texts), np.uint64)
+    is_special = pc.or_(pc.is_in(keys, _SPECIAL_KEYS), pc.match_substring_regex(keys, f"^{_DATE}"))
+    is_key = mark_plain_texts(texts) & ~np.asarray(is_special)
+    cells = keys.filter(is_key).view(pa.binary()).to_numpy(zero_copy_only=False)
+    hashes[is_key] = np.fromiter(map(xxh3_64_intdigest, cells), np.uint64, len(cells))
+    hashes[~is_key] = np.fromiter(map(hash_function, texts.filter(~is_key).to_pylist()), np.uint64)
+    return hashes
 
 
 @lru_cache(maxsize=1 << 15)  # Each batch has most of the merchants again.

@@ -25,7 +25,8 @@ from fedauc.training.holdout.evaluator import HoldoutEvaluator as HoldoutEvaluat
 
 PROBE_ROW_COUNT = 512
 VALIDATION_MODULUS = 4  # One in this many reference rows is a validation row.
-_BLOCK_CHUNK_COUNT = 16  # Chunks per encoding task.
+# An encoding task has whole chunks: enough for that many rows, up to that many chunks.
+_BLOCK_ROW_COUNT, _MAX_BLOCK_CHUNK_COUNT = 12_288, 16
 
 # The most positive and negative rows that are stored. More would only cost the leader time.
 _ROW_LIMITS = {
@@ -153,7 +154,8 @@ def _encode_parts(
     chunk_row_count = compute_chunk_row_count(input_width)
     reference_chunk_count = sum(-(-len(rows) // chunk_row_count) for rows in kept.values())
     kept[Part.REPORT] = np.arange(len(report_labels))
-    block_row_count = _BLOCK_CHUNK_COUNT * chunk_row_count
+    block_chunk_count = min(-(-_BLOCK_ROW_COUNT // chunk_row_count), _MAX_BLOCK_CHUNK_COUNT)
+    block_row_count = block_chunk_count * chunk_row_count
 
     def encode_block(block: tuple[Part, int]) -> list[bytes]:
         part, index = block
@@ -164,9 +166,7 @@ def _encode_parts(
             if part == Part.REPORT
             else (get_reference_rows(used), labels[used])
         )
-        return encode_holdout_chunks(
-            features, block_labels, part, order, index * _BLOCK_CHUNK_COUNT
-        )
+        return encode_holdout_chunks(features, block_labels, part, order, index * block_chunk_count)
 
     def iterate_chunks() -> Iterator[bytes]:
         blocks = [
