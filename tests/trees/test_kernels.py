@@ -26,6 +26,14 @@ def test_loops_need_no_writable_cache_directory(tmp_path):
     assert count_cache_hits(tmp_path) == 0
 
 
+def test_cached_loop_does_not_load_the_compiler(tmp_path):
+    (tmp_path / "module.py").write_text(MODULE)
+    script = "import module, sys; print('numba.np.linalg' in sys.modules)"
+    command, environment = [sys.executable, "-c", script], {"HOME": str(tmp_path / "home")}
+    outputs = [subprocess.check_output(command, cwd=tmp_path, env=environment) for _ in range(2)]
+    assert [item.split() for item in outputs] == [[b"0", b"True"], [b"1", b"False"]]
+
+
 def test_truncated_cache_is_replaced(tmp_path):
     (tmp_path / "module.py").write_text(MODULE)
     count_cache_hits(tmp_path)

@@ -12,10 +12,17 @@ Result = TypeVar("Result")
 def submit_ahead(
     executor: Executor, function: Callable[[Item], Result], items: Iterable[Item], ahead_count: int
 ) -> Iterator[tuple[Item, Future[Result]]]:
-    """Yield each item with its future, once the next `ahead_count` items are submitted too."""
+    """Yield each item with its future, once the next `ahead_count` items are submitted too.
+
+    An error of `items` is raised after the earlier items, so `ahead_count` changes no result.
+    """
     pending: deque[tuple[Item, Future[Result]]] = deque()
-    for item in items:
-        pending.append((item, executor.submit(function, item)))
-        if len(pending) > ahead_count:
-            yield pending.popleft()
+    try:
+        for item in items:
+            pending.append((item, executor.submit(function, item)))
+            if len(pending) > ahead_count:
+                yield pending.popleft()
+    except Exception:
+        yield from pending
+        raise
     yield from pending

@@ -20,7 +20,7 @@ from fedauc.data.features.value_matching import (
     hash_character,
 )
 
-MIN_VECTOR_LENGTH = 64  # Fewer texts do not repay the calls of Arrow and NumPy.
+MIN_VECTOR_LENGTH = 256  # Fewer texts do not repay the calls of Arrow and NumPy.
 
 
 class _MatcherArrays(NamedTuple):

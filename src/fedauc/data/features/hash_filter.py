@@ -5,6 +5,7 @@ nested false matches, so the filters of many jobs confirm a guess no better than
 """
 
 import math
+from functools import lru_cache
 
 import msgspec
 import numpy as np
@@ -32,16 +33,19 @@ class HashFilter(msgspec.Struct, frozen=True):
             raise ValueError("prefix_bit_count must be from 1 to 32, and prefix_gaps hold uint32")
 
     def match_hashes(self, hashes: NDArray[np.uint64]) -> NDArray[np.bool_]:
-        stored, prefixes = self._decode_prefixes(), hashes >> np.uint64(64 - self.prefix_bit_count)
+        stored = _decode_prefixes(self.prefix_gaps)
+        prefixes = hashes >> np.uint64(64 - self.prefix_bit_count)
         return np.asarray(stored.take(stored.searchsorted(prefixes), mode="clip") == prefixes)
 
     def compute_false_match_rate(self, range_share: float = 1.0) -> float:
         """Return the rate of matches among random hashes in the lowest `range_share` of all."""
         prefix_count: int = math.ceil(range_share * 2**self.prefix_bit_count)
-        return int((self._decode_prefixes() < prefix_count).sum()) / prefix_count
+        return int((_decode_prefixes(self.prefix_gaps) < prefix_count).sum()) / prefix_count
 
-    def _decode_prefixes(self) -> NDArray[np.uint64]:
-        return np.frombuffer(self.prefix_gaps, "<u4").cumsum(dtype=np.uint64)
+
+@lru_cache(maxsize=1)  # A job's load needs them three times, in each member of the process.
+def _decode_prefixes(gaps: bytes) -> NDArray[np.uint64]:
+    return np.frombuffer(gaps, "<u4").cumsum(dtype=np.uint64)
 
 
 def compute_excess_errors(match_count: int, expected_count: float) -> float:

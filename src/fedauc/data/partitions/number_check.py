@@ -1,12 +1,15 @@
 """An invalid number leaves its file out, whether or not its row is sampled."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from itertools import islice
 
 from fedauc.data.batches.batch import Batch
 from fedauc.data.batches.selection import Selection
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import normalize_column_name
+from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.tables.reading import Table
+from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
 
 _FIRST_ROW_COUNT = 16  # These show most columns of categories, whose parsing is slow.
 
@@ -23,6 +26,22 @@ class NumberCheck:
         )
         self._text_columns = [name for name in columns if name in text_columns]
         self._is_strict = is_strict
+
+    def parse_ahead(self, batches: Iterator[Batch]) -> Iterator[Batch]:
+        """Yield `batches`, whose numbers threads have parsed for `add_batch`."""
+
+        def parse_columns(batch: Batch) -> None:
+            for column in self._text_columns:
+                _has_numbers(batch, column)
+
+        yield from islice(batches, 1)  # It corrects a guess, and is all of a small file.
+        if not self._text_columns:
+            yield from batches
+            return
+        with create_array_executor(COLUMN_THREAD_COUNT) as executor:
+            for batch, task in submit_ahead(executor, parse_columns, batches, COLUMN_THREAD_COUNT):
+                task.result()
+                yield batch
 
     def add_batch(self, batch: Batch) -> None:
         if self._is_strict:

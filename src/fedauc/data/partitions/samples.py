@@ -235,7 +235,8 @@ def read_partition(
     spellings: set[str] = set()
     reader = LabelReader(label, request.label_values)
     row_filter = rule and ReservedRowFilter(rule, keys, request.expands_float_ids)
-    for batch in table.read_batches(replace(selection, columns=early_columns)):
+    batches = table.read_batches(replace(selection, columns=early_columns))
+    for batch in number_check.parse_ahead(batches):
         spellings |= list_label_spellings(batch, label)
         batch, labels = reader.select_rows(batch)
         check_ranges(batch, request.ranges)
