@@ -46,7 +46,7 @@ from fedauc.simulation.scenario import assign_behaviors, load_scenario
 REQUEST_TIMEOUT_SECONDS = 120.0
 POLL_SECONDS = 0.5
 SETTLE_SECONDS = 3.0  # For the members' connections to the followers.
-TIMELINE_FILE, MODEL_DIRECTORY = "versions.json", "models"
+TIMELINE_FILE, SUMMARY_FILE, MODEL_DIRECTORY = "versions.json", "summary.json", "models"
 
 DataDirectory = Annotated[Path, typer.Option("--data")]
 OutputDirectory = Annotated[Path, typer.Option("--output")]
@@ -65,11 +65,17 @@ def provision_deployment(
 
 
 @app.command("replica")
-def start_replica(directory: Path, output_directory: OutputDirectory) -> None:
+def start_replica(
+    directory: Path,
+    output_directory: OutputDirectory,
+    is_traced: Annotated[bool, typer.Option("--trace", help="For speed/time_table.py.")] = False,
+) -> None:
     """Start a replica or a worker host in the background, in a process group of its own."""
     service = "worker" if (directory / "worker.toml").exists() else "coordinator"
+    command = [sys.executable, "-m", "fedauc", service, directory]
+    if is_traced:
+        command[2:] = "benchmarks.speed.tracing", service, directory, output_directory
     with (output_directory / "replica.log").open("ab") as log_file:
-        command = [sys.executable, "-m", "fedauc", service, str(directory)]
         process = subprocess.Popen(command, stdout=log_file, stderr=log_file, process_group=0)
     (output_directory / "replica.pid").write_text(str(process.pid))
 
@@ -255,6 +261,7 @@ def run_job(
             "version": item.version,
             "stage": item.stage,
             "seconds": time_,
+            "roles": [item.leader, item.helper, item.screener],
             "participant_count": item.participant_count,
             "auc": item.metrics.auc,
             "screened_members": [finding.member for finding in item.findings],
@@ -263,6 +270,7 @@ def run_job(
         for time_, item in zip(seconds, versions, strict=True)
     ]
     (output_directory / TIMELINE_FILE).write_text(json.dumps(timeline))
+    (output_directory / SUMMARY_FILE).write_text(json.dumps(summary))
     print(json.dumps(summary))
 
 

@@ -21,6 +21,8 @@ from benchmarks.speed.window_target import HONEST_MARGINS, HOSTILE_MARGINS, meas
 from fedauc.api import load_model
 from fedauc.data.synthetic.writing import TEST_TABLE_NAME
 
+EARLY_VERSION_COUNT = 64  # `stride` skips none of these.
+
 
 def score_version(output_directory: Path, test_path: Path, version: int) -> tuple[float, float]:
     threadpool_limits(1)
@@ -35,9 +37,11 @@ def print_target_time(
     lightgbm: Annotated[tuple[float, float], typer.Option(metavar="AUC RECALL")],
     has_hostile_members: Annotated[bool, typer.Option("--hostile")] = False,
     process_count: Annotated[int | None, typer.Option("--processes")] = None,
+    stride: Annotated[int, typer.Option(help="Between the job's later versions.")] = 1,
 ) -> None:
     target = np.subtract(lightgbm, HOSTILE_MARGINS if has_hostile_members else HONEST_MARGINS)
-    timeline = json.loads((output_directory / TIMELINE_FILE).read_text())[::-1]
+    items = json.loads((output_directory / TIMELINE_FILE).read_text())
+    timeline = items[EARLY_VERSION_COUNT:][::-stride] + items[:EARLY_VERSION_COUNT][::-1]
     score = partial(score_version, output_directory, data_directory / TEST_TABLE_NAME)
     results, target_item = {}, {}
     with ProcessPoolExecutor(process_count) as executor:
