@@ -5,6 +5,7 @@
     history        on each member machine, afterwards: when each member began each update
 
 All times are Unix times, so the machines' clocks must agree.
+This module loads NumPy before `fedauc` can limit its threads, so set OPENBLAS_NUM_THREADS=1.
 """
 
 import json
