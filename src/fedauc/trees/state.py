@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.trees.columns import FeatureInputs
+from fedauc.trees.columns import FeatureInputs, count_codes
 from fedauc.trees.encoding import decode_value, encode_value
 from fedauc.trees.nodes import MASK_BYTES, MAX_DEPTH, NO_COLUMN, Nodes
 
@@ -64,6 +64,11 @@ class Counts(msgspec.Struct):
     sums: list[np.ndarray] = []  # By finished fold: float32 [2, cell_count].
     noise_variances: tuple[float, float] = 0.0, 0.0  # By class, of a cell's total over the folds.
     has_lookup_weights: bool = True  # See `FeatureSpec`.
+    cell_counts: list[int] = []  # By feature. See `count_tables.py`.
+
+    def __post_init__(self) -> None:
+        """A job that 0.5.0 started has a cell for each code."""
+        self.cell_counts = self.cell_counts or list(map(count_codes, self.features))
 
 
 class GrowerState(msgspec.Struct, kw_only=True):

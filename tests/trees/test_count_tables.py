@@ -1,0 +1,141 @@
+from itertools import islice
+
+import msgspec
+import numpy as np
+import pytest
+import zstandard
+
+from fedauc.algorithms.metrics import compute_metrics
+from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
+from fedauc.trees.columns import FOLD_COUNT, FeatureInputs, list_plain_inputs
+from fedauc.trees.count_tables import (
+    MIN_CELL_COUNT,
+    allocate_cells,
+    compute_cells,
+    estimate_counts,
+    estimate_fold_counts,
+)
+from fedauc.trees.ensemble import encode_ensemble
+from fedauc.trees.grower import apply_sums, start_growth
+from fedauc.trees.rows import ScoredRows
+from fedauc.trees.selection import finish_ensemble
+from fedauc.trees.state import decode_state
+from testing.boosting import run_boosting
+
+MERCHANT_COUNT, COUNTRY_COUNT, COUNTRY_CODE_COUNT = 2**18, 100, 4096
+FEATURES = list_plain_inputs(2, [(0, MERCHANT_COUNT), (1, COUNTRY_CODE_COUNT)])
+STEP_ROW_COUNT = 10_000
+MERCHANTS = np.random.default_rng(0).permutation(MERCHANT_COUNT)  # By falling popularity.
+RISKY_MERCHANTS = MERCHANTS[-2000:]
+
+
+def draw_classes(seed, risky_share=0.0, row_count=150_000):
+    generator, class_rows = np.random.default_rng(seed), []
+    popularity = 1 / np.arange(10, MERCHANT_COUNT + 10)
+    for share in risky_share, 0:
+        merchants = generator.choice(MERCHANTS, row_count, p=popularity / popularity.sum())
+        is_risky = generator.random(row_count) < share
+        merchants[is_risky] = generator.choice(RISKY_MERCHANTS, is_risky.sum())
+        countries = 37 * generator.integers(COUNTRY_COUNT, size=row_count)
+        class_rows.append(np.float32([merchants, countries]).T * np.float32(LOOKUP_INPUT_UNIT))
+    return [rows.copy() for rows in class_rows]
+
+
+def list_zero_scores(class_rows):
+    return [np.zeros(len(rows), np.float32) for rows in class_rows]
+
+
+def run_rounds(class_rows, round_count, noise_factor):
+    arguments = class_rows, list_zero_scores(class_rows), noise_factor, 0, STEP_ROW_COUNT
+    return list(islice(run_boosting(FEATURES, *arguments, has_lookup_weights=False), round_count))
+
+
+def draw_tables(seed):
+    """Return the codes' means, their counts by fold, the cells, and the tables' sums."""
+    generator = np.random.default_rng(seed)
+    code_count = generator.integers(20_000, 30_000)
+    cell_count = code_count // generator.integers(2, 5)
+    means = np.where(generator.random(code_count) < 0.01, 100, 0.2)
+    counts = generator.poisson(means, (FOLD_COUNT, code_count))
+    cells = compute_cells(FeatureInputs(lookup_input=0, lookup_size=code_count), cell_count)
+    sums = np.array([np.bincount(*pair, cell_count) for pair in zip(cells, counts, strict=True)])
+    return means, counts, cells, sums + generator.normal(size=sums.shape)
+
+
+@pytest.fixture(scope="module")
+def risky_rounds():
+    return run_rounds(draw_classes(0, risky_share=0.3), 10, noise_factor=1)
+
+
+def test_large_job_sends_a_third_of_its_codes_and_receives_small_columns(risky_rounds):
+    for item in risky_rounds[:FOLD_COUNT]:
+        assert item.request.length < 0.34 * (MERCHANT_COUNT + COUNTRY_CODE_COUNT)
+    assert len(encode_ensemble(risky_rounds[FOLD_COUNT - 1].ensemble)) < MERCHANT_COUNT
+
+
+def test_rules_learn_merchants_that_share_cells(risky_rounds):
+    ensemble = finish_ensemble(risky_rounds[-1].ensemble, None, None)
+    test_rows = draw_classes(1, risky_share=0.3)
+    scores = map(ensemble.compute_scores, test_rows, list_zero_scores(test_rows))
+    assert compute_metrics(*scores).auc > 0.643  # The best possible is 0.65.
+
+
+@pytest.mark.parametrize("is_training", [True, False])
+def test_training_bins_of_shared_cells_are_independent_of_the_label(is_training):
+    class_rows, bins = draw_classes(0), []
+    *_, last = run_rounds(class_rows, FOLD_COUNT, noise_factor=0)
+    index = len(last.ensemble.columns) - len(last.growth.increment.columns)
+    for rows, scores in zip(class_rows, list_zero_scores(class_rows), strict=True):
+        scored = ScoredRows(rows, scores, is_training)
+        scored.apply_increment(last.ensemble)
+        bins.append(scored.bins[:, index].astype(np.float32))
+    assert (abs(compute_metrics(*bins).auc - 0.5) < 0.005) == is_training
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_estimates_of_a_fold_do_not_depend_on_its_table(seed):
+    (_, _, cells, sums), fold_index = draw_tables(seed), seed % FOLD_COUNT
+    expected = estimate_counts(sums, cells, 1)
+    sums[fold_index] = np.random.default_rng(seed).permutation(sums[fold_index])
+    is_equal = (estimate_counts(sums, cells, 1) == expected).all(axis=1)
+    assert np.flatnonzero(is_equal).tolist() == [fold_index]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_frequent_codes_keep_their_counts_and_give_them_to_few_others(seed):
+    means, _, cells, sums = draw_tables(seed)
+    for estimates in estimate_counts(sums, cells, FOLD_COUNT**0.5) / FOLD_COUNT:
+        assert np.median(abs(estimates[means == 100] - 100)) < 10
+        assert np.mean(estimates[means < 100] > 20) < 0.005
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_fold_counts_give_the_mean_of_a_function_of_the_other_folds(seed):
+    _, counts, cells, sums = draw_tables(seed)
+    estimates = estimate_counts(sums, cells, FOLD_COUNT**0.5)
+    values = np.log1p(estimates[:-1].clip(0))
+    actual = np.average(values, weights=estimate_fold_counts(sums, cells, estimates))
+    assert actual == pytest.approx(np.average(values, weights=counts), rel=0.03)
+
+
+@pytest.mark.parametrize("code_count", [100, MIN_CELL_COUNT, MIN_CELL_COUNT + 1, 2**17, 2**20])
+def test_cell_count_grows_with_the_code_count_without_a_jump(code_count):
+    rows = np.float32(LOOKUP_INPUT_UNIT * np.arange(100))[:, None]
+    (cell_count,) = allocate_cells(list_plain_inputs(1, [(0, code_count)]), [rows, rows])
+    expected = max(min(code_count, MIN_CELL_COUNT), code_count / 3)
+    assert expected <= cell_count <= min(1.01 * expected, code_count)
+
+
+def test_counts_that_release_0_5_0_started_keep_a_cell_for_each_code(monkeypatch):
+    class_rows = draw_classes(0, row_count=STEP_ROW_COUNT)
+    with monkeypatch.context() as patch:
+        patch.setattr("fedauc.trees.count_tables.MIN_CELL_COUNT", 2**20)
+        first, second, last = run_rounds(class_rows, FOLD_COUNT, noise_factor=0)
+    assert first.request.length > MERCHANT_COUNT
+    assert decode_state(start_growth(FEATURES, class_rows, 0).state).counts.cell_counts[0] < 2**17
+    fields = msgspec.msgpack.decode(zstandard.decompress(second.growth.state))
+    del fields["counts"]["cell_counts"]
+    state = zstandard.compress(msgspec.msgpack.encode(fields))
+    step_rows = list(map(ScoredRows, class_rows, list_zero_scores(class_rows)))
+    growth = apply_sums(state, last.request, step_rows, last.means, (STEP_ROW_COUNT,) * 2)
+    assert growth.increment.columns == last.growth.increment.columns
