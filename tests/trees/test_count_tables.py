@@ -16,7 +16,7 @@ from fedauc.trees.count_tables import (
     estimate_fold_counts,
 )
 from fedauc.trees.ensemble import encode_ensemble
-from fedauc.trees.grower import apply_sums, start_growth
+from fedauc.trees.grower import apply_sums, skip_fold, start_growth
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.selection import finish_ensemble
 from fedauc.trees.state import decode_state
@@ -124,6 +124,27 @@ def test_cell_count_grows_with_the_code_count_without_a_jump(code_count):
     (cell_count,) = allocate_cells(list_plain_inputs(1, [(0, code_count)]), [rows, rows])
     expected = max(min(code_count, MIN_CELL_COUNT), code_count / 3)
     assert expected <= cell_count <= min(1.01 * expected, code_count)
+
+
+@pytest.mark.parametrize(
+    ("skipped_folds", "min_auc"), [((0,), 0.95), ((2,), 0.95), ((0, 1), 0.55), ((0, 1, 2), None)]
+)
+def test_columns_come_from_the_folds_that_are_not_skipped(risky_rounds, skipped_folds, min_auc):
+    class_rows = draw_classes(0, risky_share=0.3)
+    step_rows = [ScoredRows(rows[:STEP_ROW_COUNT], np.empty(0)) for rows in class_rows]
+    growth = start_growth(FEATURES, [rows.rows for rows in step_rows], 0, has_lookup_weights=False)
+    for index, item in enumerate(risky_rounds[:FOLD_COUNT]):
+        if index in skipped_folds:
+            growth = skip_fold(growth.state, step_rows)
+        else:
+            sums = item.means, (len(class_rows[0]),) * 2, item.request.max_row_norms
+            growth = apply_sums(growth.state, item.request, step_rows, *sums)
+    assert not growth.has_uncounted_folds
+    if min_auc is None:
+        assert not growth.increment.columns
+    else:
+        rate_bins = growth.increment.columns[2].get_bins().astype(np.float32)
+        assert compute_metrics(rate_bins[RISKY_MERCHANTS], rate_bins).auc > min_auc
 
 
 def test_counts_that_release_0_5_0_started_keep_a_cell_for_each_code(monkeypatch):

@@ -35,6 +35,7 @@ class Summaries(NamedTuple):
     batch_sizes: Integers  # [update_count, 2]
     score_counts: Integers  # [update_count, 2]; 0 where the scores are not opened.
     score_codes: NDArray[np.int16]  # Concatenated by update, then by class.
+    lacks_required_members: bool = False  # If so, the sum must stay closed. See `LeaderAggregator`.
 
 
 def compute_histogram(score_codes: NDArray[np.int16]) -> NDArray[np.uint8]:

@@ -22,6 +22,7 @@ MIN_CELLS_PER_VALUE = 2  # Of the values in the step rows.
 CELL_COUNT_UNIT = 255  # Members receive a table's size, so it shows only a rough count of values.
 ITERATION_COUNT = 4
 MIN_CELL_DEVIATIONS = 0.3  # Of the noise. It is added to each cell, so that no share is zero.
+ALL_FOLDS = np.ones(FOLD_COUNT, np.bool_)
 
 Array = NDArray[np.float64]
 Cells = NDArray[np.intp]  # [fold, code]
@@ -55,12 +56,14 @@ def compute_cells(feature: FeatureInputs, cell_count: int) -> Cells:
     return cells.reshape(FOLD_COUNT, -1)[:, :code_count]
 
 
-def estimate_counts(sums: Array, cells: Cells, deviation: float) -> Array:
+def estimate_counts(
+    sums: Array, cells: Cells, deviation: float, is_counted: NDArray[np.bool_] = ALL_FOLDS
+) -> Array:
     """Return [FOLD_COUNT + 1, code]: the counts in all rows, from all but each fold, then from all.
 
     `sums` is one class's [fold, cell]. `deviation` is the noise of a total over the folds.
     """
-    fold_sets = [np.arange(FOLD_COUNT) != index for index in range(FOLD_COUNT + 1)]
+    fold_sets = [is_counted & (np.arange(FOLD_COUNT) != index) for index in range(FOLD_COUNT + 1)]
     floor = MIN_CELL_DEVIATIONS * deviation / FOLD_COUNT**0.5 + 1e-6
     counts = map_in_parallel(
         lambda folds: _divide_cells(sums[folds], cells[folds], floor), fold_sets
@@ -87,6 +90,8 @@ def _divide_cells(sums: Array, cells: Cells, floor: float) -> Array:
         factors = ((table / np.bincount(row, means, len(table)))[row] for table, row in pairs)
         return np.asarray(sum(factors) / len(tables))
 
+    if not len(sums):
+        return np.zeros(cells.shape[1])
     if sums.shape[1] == cells.shape[1]:
         return np.asarray(FOLD_COUNT * sums.mean(axis=0))
     positive_sums = sums.clip(0) + floor

@@ -61,7 +61,7 @@ class Counts(msgspec.Struct):
 
     features: list[FeatureInputs]
     first_column: int  # The features' digit columns start at this index.
-    sums: list[np.ndarray] = []  # By finished fold: float32 [2, cell_count].
+    sums: list[np.ndarray] = []  # By finished fold: float32 [2, cell_count], or empty if skipped.
     noise_variances: tuple[float, float] = 0.0, 0.0  # By class, of a cell's total over the folds.
     has_lookup_weights: bool = True  # See `FeatureSpec`.
     cell_counts: list[int] = []  # By feature. See `count_tables.py`.

@@ -42,6 +42,7 @@ class SumRequest(NamedTuple):
     # Takes the updates' summaries and key indexes, whether a separate screener is live, and a
     # secret generator.
     plan_sum: Callable[[Summaries, NDArray[np.int64], bool, np.random.Generator], ScreeningPlan]
+    fold_index: int | None = None  # See `Snapshot`.
 
 
 class VersionEvaluation(NamedTuple):

@@ -8,9 +8,11 @@ While a version is evaluated and replicated, its round is prepared, and members 
 
 import math
 from collections.abc import Callable, Iterator
+from functools import partial
 
 from fedauc.masking.codec import UpdateCodec
 from fedauc.masking.leader import EpochMembers, LeaderAggregator
+from fedauc.masking.plan import SumPlan
 from fedauc.protocol.member_messages import RoundModel
 from fedauc.rounds.leader.driver import (
     JobDriver,
@@ -29,7 +31,13 @@ from fedauc.rounds.messages.role_messages import RoleResult
 from fedauc.rounds.messages.worker_messages import Propose, RoundMessage
 from fedauc.rounds.state.model_state import ModelState
 from fedauc.rounds.state.record_reader import RecordReader
-from fedauc.rounds.state.records import Record, RoundRepeated, UpdateRecord, VersionCommitted
+from fedauc.rounds.state.records import (
+    CountAnnounced,
+    Record,
+    RoundRepeated,
+    UpdateRecord,
+    VersionCommitted,
+)
 from fedauc.screening.interface import Finding
 from fedauc.training.contract.interface import Snapshot
 
@@ -115,9 +123,24 @@ class JobLeader(EpochLeader):
         request = yield from self._driver.create_request()
         plan, vectors = self._job.plan, request.vectors
         codec = UpdateCodec(vectors.get_matrix().shape[1], request.gradient_norms)
-        aggregator = LeaderAggregator(self._members, base_version, codec, vectors)
+        required_members = self._list_counted_members(request.fold_index)
+        aggregator = LeaderAggregator(self._members, base_version, codec, vectors, required_members)
         limits = len(plan.row_ceilings), plan.settings.min_sum_rows
         self._prepared = request, MaskedSum(self._epochs, aggregator, *limits)
+
+    def _list_counted_members(self, fold_index: int | None) -> list[int]:
+        counted_members = self._state.job_state.counted_members
+        return [] if fold_index is None else counted_members.get(fold_index, [])
+
+    def _announce_count(self, fold_index: int | None, plan: SumPlan) -> Steps[None]:
+        """Commit the members of a fold's first sum, because its version may never commit."""
+        if fold_index is None or not plan.base_weights.any():
+            return
+        if not self._list_counted_members(fold_index):
+            member_indexes = plan.member_indexes.tolist()
+            self._propose_record(CountAnnounced(self._job.job_id, fold_index, member_indexes))
+        while not self._list_counted_members(fold_index):
+            yield math.inf
 
     def _propose_iterate(self, snapshot: Snapshot) -> None:
         state = self._state
@@ -140,7 +163,8 @@ class JobLeader(EpochLeader):
         generator = create_secret_generator(environment)
         while self._prepared is None:
             yield math.inf
-        opened, updates, masking = yield from self._round.run(*self._prepared, generator)
+        announce = partial(self._announce_count, self._prepared[0].fold_index)
+        opened, updates, masking = yield from self._round.run(*self._prepared, generator, announce)
         snapshot = yield from self._driver.apply_sum(opened, timer)
         self.participation.select_deferred_members(snapshot.is_waiting_round)
         if not (snapshot.is_final or snapshot.is_repeated) and self._epochs.successor_id is None:

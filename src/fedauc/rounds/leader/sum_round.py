@@ -1,11 +1,12 @@
 """One round's sum: it takes the first update of each member, and opens only a screened sum."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import numpy as np
 
+from fedauc.masking.plan import SumPlan
 from fedauc.masking.shares import SumShare
 from fedauc.rounds.leader.driver import PhaseTimer, Steps, SumRequest
 from fedauc.rounds.leader.epochs import Epochs
@@ -75,9 +76,16 @@ class SumRound:
                 self._partial_sums.append(message.data)
 
     def run(
-        self, request: SumRequest, masked_sum: MaskedSum, generator: np.random.Generator
+        self,
+        request: SumRequest,
+        masked_sum: MaskedSum,
+        generator: np.random.Generator,
+        record_plan: Callable[[SumPlan], Iterable[float]] = lambda plan: (),
     ) -> Steps[SumResult]:
-        """Collect, screen and open. `masked_sum` belongs to `request`; `generator` is secret."""
+        """Collect, screen and open. `masked_sum` belongs to `request`; `generator` is secret.
+
+        No replica can open the sum before the steps of `record_plan` have ended.
+        """
         environment, timer = self._environment, self.timer
         self.announcement = OpenRound(self._round_id, request.vectors)
         environment.broadcast_message(self.announcement)
@@ -89,6 +97,7 @@ class SumRound:
         summaries, key_indexes = masked_sum.aggregator.summarize_updates()
         has_screener = self._context.epochs.can_screen_small_groups(screener_id)
         planned = request.plan_sum(summaries, key_indexes, has_screener, generator)
+        yield from record_plan(planned.plan)
         masked_sum.request_screening(planned.plan, planned.screening_request, screener_id)
         requests = masked_sum.create_sum_requests()
         for worker_index, message in requests.items():

@@ -128,7 +128,8 @@ class TrainingDriver:
             self._planned = trainer.plan_sum(prepared, *arguments)
             return self._planned
 
-        return SumRequest(prepared.vectors, self._snapshot.gradient_norms, plan_sum)
+        snapshot = self._snapshot
+        return SumRequest(prepared.vectors, snapshot.gradient_norms, plan_sum, snapshot.fold_index)
 
     def apply_sum(self, opened: OpenedSum, timer: PhaseTimer) -> Steps[Snapshot]:
         environment, trainer = self._environment, self._trainer

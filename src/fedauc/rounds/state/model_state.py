@@ -24,6 +24,7 @@ from fedauc.rounds.state.records import (
     GENESIS_DIGEST,
     ArchivedVersion,
     ChunkStored,
+    CountAnnounced,
     DecodedRecord,
     EvaluationCommitted,
     JobAborted,
@@ -74,6 +75,7 @@ class JobState(msgspec.Struct):
 
     snapshot_index: int = 0  # The log index of the newest snapshot.
     repetition_index: int = 0  # That of the newest `RoundRepeated` after it, or 0.
+    counted_members: dict[int, list[int]] = {}  # By fold index, from its `CountAnnounced`.
     pool_indexes: dict[int, int] = {}  # The log index of each version in its pool.
     report_indexes: list[int] = []  # Those of its `MembersReported`.
     members_with_new_data: set[str] = set()
@@ -255,6 +257,8 @@ class ModelState(msgspec.Struct):
                 self._require_running_job(record.job_id)
                 self.evaluated.update({update.member_index: update for update in record.updates})
                 self._end_job(state="finished", evaluation=summarize_result(record.result))
+            case CountAnnounced() if running_job and running_job.job_id == record.job_id:
+                job_state.counted_members.setdefault(record.fold_index, record.member_indexes)
             case RoundRepeated():
                 self._require_running_job(record.attempt.job_id)
                 job_state.repetition_index = self.applied_index

@@ -202,6 +202,14 @@ class RoundRepeated(BaseRecord, frozen=True):
     attempt: VersionCommitted
 
 
+class CountAnnounced(BaseRecord, frozen=True):
+    """Precedes the first opening of a fold's counts. Any other opening has the same members."""
+
+    job_id: int
+    fold_index: int
+    member_indexes: list[int]
+
+
 class EvaluationCommitted(BaseRecord, frozen=True):
     """Finishes an evaluation, and accepts its updates. It is no version."""
 
@@ -247,6 +255,7 @@ Record = (
     | VersionCommitted
     | EvaluationCommitted
     | RoundRepeated
+    | CountAnnounced
     | JobAborted
     | MembersReported
     | VersionPromoted

@@ -19,6 +19,7 @@ from fedauc.rounds.state.records import (
     ArchivedVersion,
     CertificatesRevoked,
     ChunkStored,
+    CountAnnounced,
     DecodedRecord,
     EvaluationCommitted,
     JobAborted,
@@ -175,6 +176,7 @@ class ClusterState(msgspec.Struct):
                 | EvaluationCommitted()
                 | JobAborted()
                 | MembersReported()
+                | CountAnnounced()
             ):
                 if not 1 <= record.job_id < self.next_job_id:
                     raise RecordError(

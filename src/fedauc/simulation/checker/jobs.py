@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from fedauc.simulation.checker.records import (
     DEFAULT_MODEL,
+    CountAnnounced,
     EvaluationCommitted,
     JobAborted,
     JobQueued,
@@ -32,6 +33,8 @@ class JobTable:
                 return self._add_job(index, record)
             case RoundRepeated():
                 return self._model_names.get(record.attempt.job_id, DEFAULT_MODEL)
+            case CountAnnounced():
+                return self._model_names.get(record.job_id, DEFAULT_MODEL)
             case VersionCommitted() | EvaluationCommitted() | JobAborted():
                 name = self._model_names.get(record.job_id, DEFAULT_MODEL)
                 has_ended = not isinstance(record, VersionCommitted) or record.snapshot.is_final

@@ -19,6 +19,7 @@ from fedauc.simulation.checker.records import (
     DEFAULT_MODEL,
     GENESIS_DIGEST,
     CertificatesRevoked,
+    CountAnnounced,
     Enrollment,
     EvaluationCommitted,
     JobAborted,
@@ -117,6 +118,9 @@ class LogChecker:
                 self.promotions.add_version(self._index, record, crc32, job.spec, job.submit_index)
             case RoundRepeated() if job and record.attempt.job_id == self._job_id:
                 self._check_attempt(job, record.attempt)
+            case CountAnnounced() if job and record.job_id == self._job_id:
+                counted_members = job.payload_checker.counted_members
+                counted_members.setdefault(record.fold_index, record.member_indexes)
             case VersionPromoted():
                 self.promotions.add_manual_promotion(self._index, record.promotion)
             case JobAborted() if job and record.job_id == self._job_id:

@@ -60,13 +60,11 @@ class _Broadcast(msgspec.Struct):
     request: bytes = b""  # Only a boosting round has one.
 
 
-def _is_counting_round(broadcast: bytes) -> bool:
+def _read_fold_index(broadcast: bytes) -> int | None:
     request = msgspec.msgpack.decode(broadcast, type=_Broadcast).request
     if not request:
-        return False
-    return (
-        msgspec.msgpack.decode(zstandard.decompress(request), type=_Request).fold_index is not None
-    )
+        return None
+    return msgspec.msgpack.decode(zstandard.decompress(request), type=_Request).fold_index
 
 
 class PayloadChecker:
@@ -78,6 +76,7 @@ class PayloadChecker:
         self._is_waiting_round = snapshot.is_waiting_round
         self._violations = violations
         self._suspects, self._has_closed_count = SuspectTracker(), False
+        self.counted_members: dict[int, list[int]] = {}  # By fold index, as the log announced.
         self._pool: dict[int, NDArray[np.int64]] = {}  # Each entry's scoring version, newest first.
 
     def check_version(
@@ -96,10 +95,7 @@ class PayloadChecker:
         is_dominated &= not self._is_waiting_round
         lacks_members = member_weights.values.any(axis=1).sum() > class_weights.any(axis=1).sum()
         try:
-            # Once in a job, a counting round may stay closed until absent members return.
-            may_close = lacks_members and not self._has_closed_count
-            if may_close and not any(record.masking.levels) and _is_counting_round(self._broadcast):
-                is_dominated[:] = self._has_closed_count = True
+            is_dominated |= self._check_count(record, member_indexes, lacks_members)
             payloads = [
                 masked_sum.unmask_payload(*fields, update.base_version, encoded_length)
                 for update, fields in zip(record.updates, sent, strict=True)
@@ -122,6 +118,24 @@ class PayloadChecker:
         self._gradient_norms = record.snapshot.gradient_norms
         self._broadcast = record.snapshot.broadcast
         self._is_waiting_round = record.snapshot.is_waiting_round
+
+    def _check_count(
+        self, record: VersionCommitted, member_indexes: list[int], lacks_members: bool
+    ) -> bool:
+        """Return whether the round counts a fold, and has a reason to leave its sum closed."""
+        if (fold_index := _read_fold_index(self._broadcast)) is None:
+            return False
+        counted_members = self.counted_members.get(fold_index, [])
+        if any(record.masking.levels):
+            if counted_members != member_indexes:
+                detail = f"opens fold {fold_index} with other members than the log announced"
+                self._add_violation("coefficients", record, detail)
+            return False
+        # Once in a job, a counting round may stay closed until absent members return.
+        may_close = lacks_members and not self._has_closed_count
+        may_close |= not set(counted_members).issubset(member_indexes)
+        self._has_closed_count |= may_close
+        return may_close
 
     def _add_violation(self, rule: Rule, record: VersionCommitted, detail: str) -> None:
         self._violations.add_violation(rule, f"version {record.version} {detail}")

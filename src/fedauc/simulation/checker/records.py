@@ -189,6 +189,12 @@ class RoundRepeated(BaseRecord):
     attempt: VersionCommitted
 
 
+class CountAnnounced(BaseRecord):
+    job_id: int
+    fold_index: int
+    member_indexes: list[int]
+
+
 class JobAborted(BaseRecord):
     job_id: int
 
@@ -204,6 +210,7 @@ Record = (
     | VersionCommitted
     | EvaluationCommitted
     | RoundRepeated
+    | CountAnnounced
     | JobAborted
     | MembersReported
     | VersionPromoted

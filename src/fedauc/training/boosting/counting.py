@@ -1,7 +1,8 @@
 """When the rounds that count large vocabularies run.
 
-Invariant: each fold's sum is opened once, in a waiting round. A second sum would differ from the
-first by exactly the values of the members that one of them lacks, and so reveal those values.
+Invariant: each fold's sum is opened with one set of members, in a waiting round. A second sum would
+differ from the first by exactly the values of the members that one of them lacks, and so reveal
+those values. If a crash loses a sum and one of its members stays absent, the fold is skipped.
 
 While members are absent, rounds without the counted columns run instead. The absent members' share
 of the rows limits the count of those rounds, as it limits the loss from counting without them.
@@ -19,6 +20,7 @@ MAX_POSTPONED_SHARE, MAX_STAGE_LENGTH = 0.2, 100
 # A counting round stays closed if members with this share have left since the last round.
 # That costs a waiting round, so it happens at most once in a job.
 MIN_CLOSING_SHARE = 0.1
+MAX_INCOMPLETE_ROUND_COUNT = 2  # Of one fold. The later one is postponed as any other count is.
 
 
 class CountingSchedule(msgspec.Struct):
@@ -27,6 +29,7 @@ class CountingSchedule(msgspec.Struct):
     postponed_round_count: int = 0
     is_postponed: bool = False  # Whether the next round counts no fold.
     has_closed_round: bool = False
+    incomplete_round_count: int = 0  # Consecutive counts that lacked a member of an earlier sum.
 
     def must_close(self, participation: Participation, member_indexes: NDArray[np.int64]) -> bool:
         """Return whether the sum of `member_indexes` is to stay closed."""
@@ -35,6 +38,12 @@ class CountingSchedule(msgspec.Struct):
         indexes = np.arange(len(participation.class_weights))
         departed_members = np.setdiff1d(indexes, [*member_indexes, *self.absent_members])
         return participation.compute_accepted_share(departed_members.tolist()) >= MIN_CLOSING_SHARE
+
+    def record_count(self, lacks_required_members: bool) -> bool:
+        """Return whether to skip the counting round's fold."""
+        round_count = (self.incomplete_round_count + 1) * lacks_required_members
+        self.incomplete_round_count = round_count % MAX_INCOMPLETE_ROUND_COUNT
+        return round_count == MAX_INCOMPLETE_ROUND_COUNT
 
     def record_round(
         self, participation: Participation, is_waiting_round: bool, is_closed: bool = False

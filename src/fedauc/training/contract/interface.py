@@ -105,6 +105,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     findings: list[Finding]
     is_final: bool  # True for the last version of the job.
     is_waiting_round: bool = False  # Whether the next round waits for slow members.
+    fold_index: int | None = None  # Of the rows whose values the next round counts, if it does.
     multipliers: bytes = b""  # uint8 [update_count]: screening's weight of each update, in 16ths.
     validation: Validation | None = None  # None if the job has too few validation rows.
     suspects: list[int] = []  # The indexes of the members that this version made suspects.
