@@ -66,3 +66,15 @@ def test_merged_spelling_has_the_position_of_its_first_text():
     counts = {"None": 1, "ab": 1, "m1": 2, "07": 3, " AB": 2, "AB": 4, "7": 5, "M2": 6}
     expected = [("AB", 7), ("m1", 2), ("7", 8), ("M2", 6), ("", 1)]
     assert list(merge_spellings(counts).items()) == expected
+
+
+@pytest.mark.parametrize("decimal_mark", [".", ",", None])
+def test_columns_that_are_parsed_together_have_their_own_numbers(decimal_mark):
+    generator, cells = np.random.default_rng(0), ["7", "-1e3", None, "NA", "1.5", "1,5", "t", "x"]
+    for cell_count in [*range(1, len(cells) + 1)] * 4:
+        columns = {name: generator.choice(cells[:cell_count], 3).tolist() for name in "abc"}
+        table = pa.record_batch(columns, pa.schema(dict.fromkeys("abc", pa.string())))
+        batch, expected = (Batch("table", table, np.arange(3), decimal_mark) for _ in range(2))
+        batch.parse_together(["c", "a", "b"])
+        for name in columns:
+            np.testing.assert_equal(batch.parse_numbers(name), expected.parse_numbers(name))

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Executor, Future
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import TypeVar
 
 Item = TypeVar("Item")
@@ -26,3 +26,12 @@ def submit_ahead(
         yield from pending
         raise
     yield from pending
+
+
+def prefetch_items(items: Iterator[Item]) -> Iterator[Item]:
+    """Yield `items`, which must not include None. A thread computes the next one meanwhile."""
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(next, items, None)
+        while (item := future.result()) is not None:
+            future = executor.submit(next, items, None)
+            yield item

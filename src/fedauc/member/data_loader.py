@@ -42,7 +42,8 @@ from fedauc.member.consent import CONSENT_FILE, Consent, ConsentError, load_cons
 from fedauc.member.data_checks import CheckResult, LocalFinding, check_partitions
 from fedauc.member.data_history import DataHistory, JobRecord, load_history, save_history
 from fedauc.member.partition_cache import CacheEntry, PartitionCache, read_revisions
-from fedauc.member.trained_rows import TrainedRows, describe_trained_rows
+from fedauc.member.row_keys import RowKey, create_row_key
+from fedauc.member.trained_rows import TrainedRows, describe_trained_rows, hash_partitions
 from fedauc.protocol.data_report import (
     MAX_FINDING_LENGTH,
     SHARED_ROWS,
@@ -123,6 +124,7 @@ class DataLoader:
         self._cache = PartitionCache(self._cache_directory)
         self._last_job = self._stored_job = self._cache_directory.read_job()
         self._cache.request = self._last_job.request if self._last_job else None
+        self._last_key: tuple[ColumnRequest, RowKey] | None = None
         self._cache_lock = threading.Lock()
         self._is_job_waiting = threading.Event()
 
@@ -150,6 +152,7 @@ class DataLoader:
                 return self._cache.clear_entries()
             with suppress(StorageError):
                 self._cache.update_entries(files, job.request, job.row_limits, is_cancelled)
+            self._hash_samples(job.request, is_cancelled)
             if job.row_limits and self._config.cache == "disk":
                 if job != self._stored_job:
                     self._cache_directory.write_job(job)
@@ -182,6 +185,7 @@ class DataLoader:
 
         with self._take_cache():
             self._last_job, files = JobRequest(request, row_limits), scan_source(self.source)
+            self._last_key = request, create_row_key(spec)
             revisions = read_revisions(files.files)
             self._cache.clear_errors()
             self._cache.update_entries(files.files, request, row_limits)
@@ -290,6 +294,14 @@ class DataLoader:
         with self._cache_lock:
             self._is_job_waiting.clear()
             yield
+
+    def _hash_samples(self, request: ColumnRequest, is_cancelled: Callable[[], bool]) -> None:
+        """Spare a job like the last one the hashing of new partitions."""
+        if self._last_key and self._last_key[0] == request:
+            for entry in self._cache.entries.values():
+                if entry.partition.request == request and not is_cancelled():
+                    with suppress(DataError):
+                        hash_partitions([entry.partition], self._last_key[1])
 
     def _select_rows(
         self,

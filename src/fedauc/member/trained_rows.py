@@ -156,6 +156,18 @@ class TrainedRowFilter:
 def describe_trained_rows(partitions: Sequence[Partition], spec: FeatureSpec) -> TrainedRows:
     """`partitions` include those that the data checks left out, which no evaluation may count."""
     key = create_row_key(spec)
+    hash_partitions(partitions, key)
+    # A row without an ID has a random priority, which matches nothing.
+    ids = [convert_to_hashes(item.priorities % 1) for item in partitions if spec.id_column]
+    values = (_value_hashes[item][1] for item in partitions)
+    row_set = RowSet(key, _merge_hashes(ids), _merge_hashes(values))
+    files = {item.checksum: item for item in partitions}
+    share = _compute_copied_share(files.values())
+    return TrainedRows(set(files), [row_set], copied_share=share)
+
+
+def hash_partitions(partitions: Iterable[Partition], key: RowKey) -> None:
+    """Do the slow part of `describe_trained_rows`, which keeps the result for later jobs."""
     unhashed = [item for item in partitions if _value_hashes.get(item, [None])[0] != key]
     batches = merge_small_batches(  # A whole sample would keep each column that it has parsed.
         item.sample.take_rows(slice(start, start + _HASHED_ROW_COUNT))
@@ -168,13 +180,6 @@ def describe_trained_rows(partitions: Sequence[Partition], spec: FeatureSpec) ->
     for item in unhashed:
         _value_hashes[item] = key, hashes[: len(item.sample)].copy()
         hashes = hashes[len(item.sample) :]
-    # A row without an ID has a random priority, which matches nothing.
-    ids = [convert_to_hashes(item.priorities % 1) for item in partitions if spec.id_column]
-    values = (_value_hashes[item][1] for item in partitions)
-    row_set = RowSet(key, _merge_hashes(ids), _merge_hashes(values))
-    files = {item.checksum: item for item in partitions}
-    share = _compute_copied_share(files.values())
-    return TrainedRows(set(files), [row_set], copied_share=share)
 
 
 def _compute_copied_share(partitions: Iterable[Partition]) -> float:

@@ -22,6 +22,7 @@ from fedauc.data.encoding.rows import Holdout
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import FeatureSpec, normalize_column_name
 from fedauc.data.holdout.parts import SplitHoldout
+from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.splitting.row_hashes import Mask, compute_group_ids
 from fedauc.data.threads import create_array_executor
 from fedauc.errors import FedaucError, escape_text
@@ -35,7 +36,7 @@ from fedauc.trees.used_columns import list_used_columns
 
 BLOCK_ROW_COUNT = 1 << 14
 # Over all threads. The rules' loop and the network's products release the GIL.
-MAX_INPUT_BYTES, MAX_THREAD_COUNT = 1 << 28, 8
+MAX_INPUT_BYTES, MAX_THREAD_COUNT = 1 << 28, 4
 
 
 class ScoredBaseline(NamedTuple):
@@ -149,7 +150,11 @@ def _score_report_rows(
         threadpool_limits(1, "blas"),  # Idle BLAS threads would spin while rows are encoded.
         create_array_executor(thread_count) as executor,
     ):
-        parts = list(executor.map(lambda block: scorer.compute_scores(encode_rows(block)), blocks))
+        # The encoder's calls are short, so more threads would only exchange the GIL.
+        tasks = submit_ahead(
+            executor, scorer.compute_scores, map(encode_rows, blocks), thread_count
+        )
+        parts = [task.result() for _, task in tasks]
     scores = np.concatenate(parts, dtype=np.float32)
     if not np.isfinite(scores).all():
         raise ModelFileError("it gives a row a score that is not finite")

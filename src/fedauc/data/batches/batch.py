@@ -151,6 +151,25 @@ class Batch:
             self._parsed_numbers[column] = self._parse_column(column)
         return self._parsed_numbers[column]
 
+    def parse_together(self, columns: Sequence[str]) -> None:
+        """Prepare `parse_numbers` of text columns. It has no effect unless all cells are plain.
+
+        A few long calls of Arrow let several threads work, where one call per column does not.
+        """
+        arrays = list(map(self.get_column, columns))
+        if arrays and all(isinstance(values, pa.StringArray) for values in arrays):
+            numbers = _parse_plain_numbers(pa.concat_arrays(arrays), self.decimal_mark)
+            if numbers is not None:
+                for column, part in zip(columns, np.split(numbers, len(columns)), strict=True):
+                    self._parsed_numbers[column] = part, None
+
+    def has_plain_numbers(self, column: str) -> bool:
+        """Whether `column` is text of only plain numbers and missing values, and no booleans."""
+        values = self.get_column(column)
+        if not isinstance(values, pa.StringArray):
+            return False
+        return _parse_plain_numbers(values, self.decimal_mark) is not None
+
     def _parse_column(self, column: str) -> ParsedNumbers:
         values = convert_to_plain_type(self.get_column(column))
         if isinstance(values, pa.BooleanArray | pa.NullArray) and values.null_count:
@@ -298,6 +317,12 @@ def _parse_plain_text(
         indexes = pc.index_in(text, pa.array(_BOOLEAN_CELLS))
         if indexes.null_count == text.null_count:
             return np.asarray(pc.bit_wise_and(indexes, 1).cast(pa.float64()))
+    return _parse_plain_numbers(text, decimal_mark)
+
+
+def _parse_plain_numbers(
+    text: pa.Array, decimal_mark: DecimalMark | None
+) -> NDArray[np.float64] | None:
     if decimal_mark != ".":
         # One pass over the array's buffer is ten times faster than Arrow's per-cell kernels.
         validity, offsets, data = text.buffers()

@@ -18,7 +18,7 @@ from fedauc.data.csv.layout import CsvLayout
 from fedauc.data.csv.quoting import Rows
 from fedauc.data.csv.text import find_invalid_byte
 from fedauc.data.errors import DataError
-from fedauc.data.read_ahead import submit_ahead
+from fedauc.data.read_ahead import prefetch_items, submit_ahead
 
 CHUNK_BYTES = 1 << 22
 # Arrow converts a block column by column, which is twice as fast if it stays in the L2 cache.
@@ -51,6 +51,8 @@ class CsvParser:
     ) -> Iterator[NumberedCells]:
         """Yield cells with row numbers. Empty rows are skipped."""
         chunks = read_chunks(self.path, self.layout, min(max_chunk_bytes, CHUNK_BYTES))
+        if thread_count > 1:  # Finding the rows takes as long as sampling them.
+            chunks = prefetch_items(chunks)
         with ThreadPoolExecutor(thread_count) as executor:
             for _, future in submit_ahead(executor, self._parse_chunk, chunks, thread_count):
                 yield future.result()

@@ -1,7 +1,7 @@
 """An invalid number leaves its file out, whether or not its row is sampled."""
 
 from collections.abc import Collection, Iterator
-from itertools import islice
+from itertools import chain, islice
 
 from fedauc.data.batches.batch import Batch
 from fedauc.data.batches.selection import Selection
@@ -31,13 +31,16 @@ class NumberCheck:
         """Yield `batches`, whose numbers threads have parsed for `add_batch`."""
 
         def parse_columns(batch: Batch) -> None:
+            batch.parse_together(plain_columns)
             for column in self._text_columns:
                 _has_numbers(batch, column)
 
         yield from islice(batches, 1)  # It corrects a guess, and is all of a small file.
-        if not self._text_columns:
+        if not self._text_columns or (second := next(batches, None)) is None:
             yield from batches
             return
+        plain_columns = list(filter(second.has_plain_numbers, self._text_columns))
+        batches = chain([second], batches)
         with create_array_executor(COLUMN_THREAD_COUNT) as executor:
             for batch, task in submit_ahead(executor, parse_columns, batches, COLUMN_THREAD_COUNT):
                 task.result()
