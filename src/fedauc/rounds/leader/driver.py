@@ -43,6 +43,7 @@ class SumRequest(NamedTuple):
     # secret generator.
     plan_sum: Callable[[Summaries, NDArray[np.int64], bool, np.random.Generator], ScreeningPlan]
     fold_index: int | None = None  # See `Snapshot`.
+    is_due: NDArray[np.bool_] | bool = True  # See `LeaderAggregator`.
 
 
 class VersionEvaluation(NamedTuple):

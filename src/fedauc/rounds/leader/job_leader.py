@@ -124,7 +124,9 @@ class JobLeader(EpochLeader):
         plan, vectors = self._job.plan, request.vectors
         codec = UpdateCodec(vectors.get_matrix().shape[1], request.gradient_norms)
         required_members = self._list_counted_members(request.fold_index)
-        aggregator = LeaderAggregator(self._members, base_version, codec, vectors, required_members)
+        aggregator = LeaderAggregator(
+            self._members, base_version, codec, vectors, required_members, request.is_due
+        )
         limits = len(plan.row_ceilings), plan.settings.min_sum_rows
         self._prepared = request, MaskedSum(self._epochs, aggregator, *limits)
 

@@ -27,7 +27,7 @@ from fedauc.rounds.policy.helper_speed import RouteTimer
 from fedauc.rounds.state.records import Masking, UpdateRecord
 from fedauc.training.contract.interface import OpenedSum
 
-RANGE_FAILURE = "its mask does not match its key, or its values wrap around"
+RANGE_FAILURE = "its mask does not match its key, its values wrap around, or a class is missing"
 # After a collection has checked no update for this long, the uploads that it lacks count as lost.
 UPLOAD_SILENCE_SECONDS = 10.0
 

@@ -114,8 +114,12 @@ class MemberOutcomes:
         """Screening can remove a weight without a finding. A closed class has no weights at all."""
         self._weight_sums[[update.member_index for update in record.updates]] += coefficients
         is_open = [column.any() for column in coefficients.T]
+        skipped_members = set(
+            record.snapshot.skipped_members if isinstance(record, VersionCommitted) else ()
+        )
         for update, weights in zip(record.updates, coefficients.tolist(), strict=True):
-            if any(compress(update.row_counts, is_open)):
+            is_due = update.member_index not in skipped_members
+            if is_due and any(compress(update.row_counts, is_open)):
                 member, has_weight = self._members[update.member_index], any(weights)
                 member.opened_update_count += 1
                 member.weightless_update_count += not has_weight

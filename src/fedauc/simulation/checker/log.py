@@ -159,7 +159,7 @@ class LogChecker:
             self._version,
             {index: name for name, index in record.members.items()},
             ClassWeights(row_ceilings),
-            PayloadChecker(record.spec, record.snapshot, self._violations),
+            PayloadChecker(record.spec, record.snapshot, row_ceilings, self._violations),
             record.snapshot,
             evaluated_version=record.evaluation.version if record.evaluation else None,
         )

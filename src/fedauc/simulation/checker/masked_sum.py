@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 PAYLOAD_HEADER = struct.Struct("<I2I2H2HII32s")
-PAYLOAD_FORMAT_VERSION = 4
+PAYLOAD_FORMAT_VERSIONS = 4, 5
 MIN_GROUP_ROWS = 32
 HISTOGRAM_BYTES = 1026
 TYPICAL_NORM = 2**13
@@ -67,19 +67,22 @@ def unmask_payload(
             counts = np.frombuffer(read_field(HISTOGRAM_BYTES), np.uint8)
             mask = np.frombuffer(expand_stream(2 + index, HISTOGRAM_BYTES), np.uint8)
             payload.histograms[index] = (mask - counts if is_helper_route else counts - mask)[:-1]
-    if header[0] != PAYLOAD_FORMAT_VERSION or offset != len(data):
+    if header[0] not in PAYLOAD_FORMAT_VERSIONS or offset != len(data):
         raise ValueError(f"a payload has the header {header} and {len(data)} bytes")
     return payload
 
 
 def compute_base_weights(
-    class_weights: NDArray[np.float64], batch_sizes: NDArray[np.int64]
+    class_weights: NDArray[np.float64],
+    batch_sizes: NDArray[np.int64],
+    weight_factors: NDArray[np.int64] | int = 1,
 ) -> NDArray[np.float64]:
     """All arrays have the shape [update_count, 2]."""
+    row_counts = np.minimum(batch_sizes, np.ceil(class_weights)).astype(np.int64)
+    class_weights = class_weights * weight_factors
     shares = class_weights / np.maximum(class_weights.sum(axis=0), 1e-30)
     scales = batch_sizes.clip(1, FULL_SCALE_ROWS) / FULL_SCALE_ROWS
     weights = np.rint(TOTAL_BASE_WEIGHT * shares / scales)
-    row_counts = np.minimum(batch_sizes, np.ceil(class_weights)).astype(np.int64)
     divisors = np.maximum(batch_sizes, FULL_SCALE_ROWS)
     for index in np.flatnonzero(row_counts.any(axis=0)):
         row_weights = np.sort((weights / divisors)[:, index].repeat(row_counts[:, index]))
@@ -96,11 +99,12 @@ def compute_oversized_gain(
     class_weights: NDArray[np.float64],
     batch_sizes: NDArray[np.int64],
     min_sum_rows: int,
+    weight_factors: NDArray[np.int64] | int = 1,
 ) -> float:
     """Return the largest share of an unscreened class that an oversized batch gains, or 0."""
     row_counts = np.minimum(batch_sizes, np.ceil(class_weights)).astype(np.int64)
     rank = max(min_sum_rows, min(1024, (row_counts.sum() + 3) // 4))
-    class_weights = class_weights * is_planned
+    class_weights = class_weights * is_planned * weight_factors
     row_weights = np.sort((class_weights / batch_sizes.clip(1)).repeat(row_counts))
     if not weights[is_planned].any() or rank > len(row_weights) or 1.5 * row_weights[-rank] >= 1:
         return 0.0

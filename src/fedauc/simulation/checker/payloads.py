@@ -24,6 +24,7 @@ from fedauc.simulation.checker.masked_sum import (
     Payload,
 )
 from fedauc.simulation.checker.records import JobSpec, Snapshot, VersionCommitted
+from fedauc.simulation.checker.rotation import RotationChecker
 from fedauc.simulation.checker.sum_noise import (
     NOISE_TOLERANCE,
     ClassNoise,
@@ -70,8 +71,14 @@ def _read_fold_index(broadcast: bytes) -> int | None:
 class PayloadChecker:
     """Receives every version of one job, in order."""
 
-    def __init__(self, spec: JobSpec, snapshot: Snapshot, violations: Violations) -> None:
-        self._spec = spec
+    def __init__(
+        self,
+        spec: JobSpec,
+        snapshot: Snapshot,
+        row_ceilings: list[tuple[int, int] | None],
+        violations: Violations,
+    ) -> None:
+        self._spec, self._rotation = spec, RotationChecker(row_ceilings)
         self._gradient_norms, self._broadcast = snapshot.gradient_norms, snapshot.broadcast
         self._is_waiting_round = snapshot.is_waiting_round
         self._violations = violations
@@ -106,10 +113,17 @@ class PayloadChecker:
                     self._add_violation("update-origin", record, detail)
             batch_sizes = np.array([payload.batch_sizes for payload in payloads])
             round_rows = self._spec.positive_batch_rows, self._spec.negative_batch_rows
-            class_weights = limit_short_batches(
+            if error := self._rotation.find_violation(
+                record, payloads, self._broadcast, self._is_waiting_round
+            ):
+                self._add_violation("coefficients", record, error)
+            factors = self._rotation.compute_weight_factors(self._broadcast)[member_indexes]
+            class_weights = (factors > 0) * limit_short_batches(
                 class_weights, batch_sizes, self._broadcast, round_rows, member_count
             )
-            weights = self._check_levels(record, payloads, class_weights, batch_sizes, is_dominated)
+            weights = self._check_levels(
+                record, payloads, class_weights, batch_sizes, factors, is_dominated
+            )
             self._check_aggregate(record, payloads, weights, batch_sizes)
             if not is_repeated:
                 self._check_pool_entries(record, payloads)
@@ -146,11 +160,12 @@ class PayloadChecker:
         payloads: list[Payload],
         class_weights: NDArray[np.float64],
         batch_sizes: NDArray[np.int64],
+        weight_factors: NDArray[np.int64],
         is_dominated: NDArray[np.bool_],
     ) -> NDArray[np.float64]:
         """Return the terms' integer weights."""
         levels = np.frombuffer(record.masking.levels, np.uint8).reshape(batch_sizes.shape)
-        base_weights = masked_sum.compute_base_weights(class_weights, batch_sizes)
+        base_weights = masked_sum.compute_base_weights(class_weights, batch_sizes, weight_factors)
         excluded = {f.member_index for f in record.snapshot.findings if f.action == "excluded"}
         multipliers = np.frombuffer(record.snapshot.multipliers, np.uint8)
         multipliers = multipliers * [item.member_index not in excluded for item in record.updates]
@@ -161,7 +176,7 @@ class PayloadChecker:
         if levels[:, is_dominated].any():
             self._add_violation("coefficients", record, "opens a sum that one member dominates")
         is_omitted = self._suspects.find_omitted_terms(
-            record, class_weights, row_counts, self._spec.min_sum_rows
+            record, class_weights * weight_factors, row_counts, self._spec.min_sum_rows
         )
         if levels[is_omitted].any():
             self._add_violation("coefficients", record, "has a term that must be left out")
@@ -169,9 +184,11 @@ class PayloadChecker:
         planned_weights = base_weights * (row_counts > 0)
         is_screened, screened_levels = (multipliers != FULL_LEVEL).any(), levels.copy()
         declared_row_counts = np.array([update.row_counts for update in record.updates])
+        declared_row_counts *= weight_factors
         for index, row_deviation in enumerate(decode_row_deviations(self._broadcast)):
             full, actual = FULL_LEVEL * planned_weights[:, index], (levels * base_weights)[:, index]
             rows = class_weights[:, index], batch_sizes[:, index], self._spec.min_sum_rows
+            factors = weight_factors[:, index]
             if actual.any() and not masked_sum.is_spread(actual, *rows):
                 self._add_violation("coefficients", record, f"isolates rows of class {index}")
             noise = ClassNoise(
@@ -185,14 +202,14 @@ class PayloadChecker:
             if (ratio := noise.compute_noise_ratio(actual * scales)) < 1 - NOISE_TOLERANCE:
                 detail = f"opens class {index} with {ratio:.3f} of the noise that its rows require"
                 self._add_violation("sum-noise", record, detail)
-            gain = masked_sum.compute_oversized_gain(actual, full > 0, *rows)
+            gain = masked_sum.compute_oversized_gain(actual, full > 0, *rows, factors)
             if not is_screened and gain > MAX_OVERSIZED_SHARE_GAIN + COEFFICIENT_TOLERANCE:
                 detail = f"gives a member {gain:.3f} more of class {index} than its weight"
                 self._add_violation("coefficients", record, detail)
             if is_screened or (full.any() and not masked_sum.is_spread(full, *rows)):
                 continue
             lacks_noise = noise.compute_noise_ratio(full * scales) < 1 + NOISE_TOLERANCE
-            gain = masked_sum.compute_oversized_gain(full, full > 0, *rows)
+            gain = masked_sum.compute_oversized_gain(full, full > 0, *rows, factors)
             is_oversized = gain > MAX_OVERSIZED_SHARE_GAIN - COEFFICIENT_TOLERANCE
             if (actual != full).any() and (actual.any() or not (lacks_noise or is_oversized)):
                 self._add_violation("coefficients", record, "lowers a weight without a cause")

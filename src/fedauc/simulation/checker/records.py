@@ -50,6 +50,7 @@ class Snapshot(msgspec.Struct):
     is_final: bool
     is_waiting_round: bool = False
     suspects: list[int] = []
+    skipped_members: list[int] = []
     multipliers: bytes = b""
     validation: dict[str, object] | None = None
     ensemble: bytes = b""

@@ -6,10 +6,11 @@ import msgspec
 
 from fedauc.training.contract.histogram_noise import HistogramNoise
 from fedauc.training.contract.increments import JoinedBroadcast
+from fedauc.training.contract.rotation import Rotation
 from fedauc.wire import decode_strictly
 
 
-class BoostingBroadcast(msgspec.Struct, frozen=True, tag=True):
+class BoostingBroadcast(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
     """A member refuses a field that it does not know, because that may be a privacy rule."""
 
     round_index: int  # The count of rounds that the job has committed.
@@ -18,6 +19,8 @@ class BoostingBroadcast(msgspec.Struct, frozen=True, tag=True):
     max_scores: tuple[float, float]
     sum_noise: HistogramNoise | None
     request: bytes  # An encoded `RoundRequest`.
+    rotation: Rotation | None = None
+    ignorable_fields: tuple[str, ...] = ()
 
 
 @lru_cache(maxsize=2)  # Many simulated members share a process.

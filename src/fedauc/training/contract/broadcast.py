@@ -18,6 +18,7 @@ from fedauc.algorithms.scores import GRID
 from fedauc.algorithms.working_set import restrict_model
 from fedauc.training.contract.imputation import Imputation
 from fedauc.training.contract.interface import TrainingError
+from fedauc.training.contract.rotation import IGNORABLE_FIELDS, Rotation
 from fedauc.training.contract.sum_noise import SumNoise
 from fedauc.wire import decode_strictly
 
@@ -41,6 +42,7 @@ class Broadcast(NamedTuple):
     # By class. If positive, a batch has at most its member's ceiling, or else this many rows.
     batch_limits: tuple[int, int] = (0, 0)
     imputation: Imputation | None = None  # None unless a member must impute optional columns.
+    rotation: Rotation | None = None  # None if the job has too few members for one.
 
     def compute_class_table(self, class_index: int) -> FloatArray:
         """Return the loss coefficients that the class's gradient uses."""
@@ -70,6 +72,8 @@ class _EncodedBroadcast(msgspec.Struct, tag="NetworkBroadcast", omit_defaults=Tr
     sum_noise: SumNoise | None
     batch_limits: tuple[int, int] = (0, 0)
     imputation: Imputation | None = None
+    rotation: Rotation | None = None
+    ignorable_fields: tuple[str, ...] = ()
 
 
 class _Envelope(msgspec.Struct):
@@ -102,6 +106,8 @@ def encode_broadcast(broadcast: Broadcast) -> bytes:
         sum_noise=broadcast.sum_noise,
         batch_limits=broadcast.batch_limits,
         imputation=broadcast.imputation,
+        rotation=broadcast.rotation,
+        ignorable_fields=IGNORABLE_FIELDS if broadcast.rotation else (),
     )
     return msgspec.msgpack.encode(encoded)
 
@@ -136,6 +142,7 @@ def decode_broadcast(data: bytes) -> Broadcast:
         encoded.sum_noise,
         encoded.batch_limits,
         encoded.imputation,
+        encoded.rotation,
     )
 
 

@@ -109,6 +109,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     multipliers: bytes = b""  # uint8 [update_count]: screening's weight of each update, in 16ths.
     validation: Validation | None = None  # None if the job has too few validation rows.
     suspects: list[int] = []  # The indexes of the members that this version made suspects.
+    skipped_members: list[int] = []  # Those that reported, but had no term that was due.
     is_repeated: bool = False  # If True, it replaces its parent's snapshot, and is no new version.
     ensemble: bytes = b""  # Only in a job's last version. Empty for the network alone.
     # From the network's last version on, each version but the job's last adds one `Increment`.

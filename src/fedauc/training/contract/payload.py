@@ -1,7 +1,7 @@
 """A member's update before it is masked, and the rules for its counts and scores."""
 
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,12 +24,14 @@ class MalformedUpdateError(FedaucError):
 
 @dataclass(slots=True)
 class LocalUpdate:
-    """Per class, fraud first. A class with a batch size of 0 has no rows, gradient or scores."""
+    """Per class, fraud first. A class with a batch size of 0 has no gradient or scores."""
 
     row_counts: tuple[int, int]
     batch_sizes: tuple[int, int]
     gradients: NDArray[np.float32]  # [2, encoded_length]: each class's mean loss gradient.
     score_codes: tuple[NDArray[np.int16], NDArray[np.int16]]  # See `quantize_scores`.
+    # The member obeys the broadcast's `Rotation`, so a class with rows may have no batch.
+    follows_rotation: bool = field(default=False, kw_only=True)
 
     def encode_header(self, format_version: int) -> bytes:
         score_counts = map(len, self.score_codes)
@@ -50,7 +52,9 @@ class LocalUpdate:
         return values
 
 
-def admit_header(payload: bytes, format_version: int) -> list[tuple[int, int]]:
+def admit_header(
+    payload: bytes, format_version: int, follows_rotation: bool = False
+) -> list[tuple[int, int]]:
     """Return the row counts, batch sizes and score counts, or raise `MalformedUpdateError`."""
     if len(payload) < HEADER.size:
         raise MalformedUpdateError(f"the payload's {len(payload)} bytes do not hold a header")
@@ -59,7 +63,8 @@ def admit_header(payload: bytes, format_version: int) -> list[tuple[int, int]]:
         raise MalformedUpdateError(f"the payload format is {header[0]}, not {format_version}")
     counts = [header[1:3], header[3:5], header[5:7]]
     for row_count, batch_size, score_count in zip(*counts, strict=True):
-        if not min(row_count, 1) <= score_count <= batch_size <= min(row_count, MAX_BATCH_ROWS):
+        min_count = min(batch_size if follows_rotation else row_count, 1)
+        if not min_count <= score_count <= batch_size <= min(row_count, MAX_BATCH_ROWS):
             raise MalformedUpdateError(
                 f"row_count {row_count}, batch_size {batch_size} and score_count {score_count} "
                 f"are neither all 0, nor positive and non-increasing with batch_size at most "

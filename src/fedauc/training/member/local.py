@@ -22,6 +22,7 @@ from fedauc.training.contract.broadcast import Broadcast, decode_broadcast, is_b
 from fedauc.training.contract.imputation import impute_rows
 from fedauc.training.contract.interface import LocalTrainer, MemberPlan, TrainingError
 from fedauc.training.contract.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, LocalUpdate
+from fedauc.training.contract.rotation import compute_member_factors
 from fedauc.training.member.batches import (
     compute_sampling_rate,
     must_withhold_rows,
@@ -79,9 +80,14 @@ class MemberTrainer:
         model = decoded.restrict_model(self._model)
         generator = self._reseed_generator(decoded.round_index)
         batches, batch_sizes = [], [0, 0]
-        for class_index, row_count in enumerate(self._row_counts):
-            if row_count:
-                batch, size = self._select_class_batch(model, decoded, class_index, generator)
+        factors = compute_member_factors(
+            decoded.rotation, decoded.round_index, self._member_index, self._row_ceilings
+        )
+        for class_index, factor in enumerate(factors):
+            if factor and self._row_counts[class_index]:
+                batch, size = self._select_class_batch(
+                    model, decoded, class_index, factor, generator
+                )
                 batches.append(batch)
                 batch_sizes[class_index] = size
         gradients = np.zeros((2, len(decoded.weights)), np.float32)
@@ -90,6 +96,7 @@ class MemberTrainer:
         for batch, (scores, gradient) in zip(batches, results, strict=True):
             class_index = batch.class_index
             reuse_round_count = len(self._class_rows[class_index]) / batch_sizes[class_index]
+            reuse_round_count *= factors[class_index]
             if class_index == 1 and reuse_round_count <= MAX_REUSE_ROUND_COUNT:
                 scores = hide_scores(scores, decoded.max_legitimate_score, generator)
             codes[class_index] = quantize_scores(scores[: batch_sizes[class_index]])
@@ -98,8 +105,8 @@ class MemberTrainer:
             gradients[class_index] = gradient
         if decoded.sum_noise:
             decoded.sum_noise.add_noise(gradients, self._row_counts, generator)
-        sizes = batch_sizes[0], batch_sizes[1]
-        return LocalUpdate(self._row_counts, sizes, gradients, (codes[0], codes[1]))
+        fields = (batch_sizes[0], batch_sizes[1]), gradients, (codes[0], codes[1])
+        return LocalUpdate(self._row_counts, *fields, follows_rotation=bool(decoded.rotation))
 
     def _reseed_generator(self, round_index: int) -> np.random.Generator:
         if self._noise_seed is not None:
@@ -111,13 +118,18 @@ class MemberTrainer:
         return np.random.Generator(self._bit_generator)
 
     def _select_class_batch(
-        self, model: Model, broadcast: Broadcast, class_index: int, generator: np.random.Generator
+        self,
+        model: Model,
+        broadcast: Broadcast,
+        class_index: int,
+        weight_factor: int,
+        generator: np.random.Generator,
     ) -> tuple[ClassBatch, int]:
         """Also return the size to declare, which excludes the hard negatives."""
         row_count, rows = self._row_counts[class_index], self._class_rows[class_index]
         round_rows = self._settings.compute_round_rows(broadcast.class_totals[0])
         totals = broadcast.class_totals[class_index], round_rows[class_index]
-        rate = float(compute_sampling_rate(row_count, *totals, self._member_count))
+        rate = weight_factor * float(compute_sampling_rate(row_count, *totals, self._member_count))
         is_clipped = bool(broadcast.sum_noise and broadcast.sum_noise.classes[class_index])
         max_size = MAX_BATCH_ROWS
         if broadcast.batch_limits[class_index]:
@@ -127,7 +139,7 @@ class MemberTrainer:
             rows,
             math.ceil(rate * row_count),
             self._min_class_rows,
-            broadcast.round_index,
+            broadcast.round_index // weight_factor,
             generator if is_clipped else None,
             max_size,
         )
