@@ -13,7 +13,8 @@ has seen a loss. So the rate is controlled across connections, by their queueing
 - Jitter, a queue on an idle link, and one that draining does not shorten raise the delay that
   counts as high.
 - Stalled connections deliver nothing and so report no delay. Therefore the rate also falls whenever
-  too many admitted bytes are undelivered.
+  too many admitted bytes are undelivered. No delay is tolerated then, so an overload ends even if
+  the rules above have mistaken it for jitter or for other traffic.
 
 Members can forge delays. Samples are taken in proportion to delivered bytes, so a forged one costs
 real traffic. While few members are active, the capacity stays at least at its last value with many.
@@ -44,12 +45,15 @@ MIN_GROWTH_PER_SECOND, MAX_GROWTH_PER_SECOND = 0.1, 4.0
 WINDOW_ROUND_TRIPS, WINDOW_SECONDS = 2, 0.1  # Their sum bounds the undelivered bytes.
 FULL_WINDOW_SHARE = 0.25  # Of the proven rate, admitted beyond that bound.
 UNDELIVERED_LIFETIME_SECONDS = 1.0  # The mean. Some bytes never arrive, as their peer has failed.
+QUEUED_LIFETIME_SECONDS = 10.0  # The same while the link has a queue, which may have lost them.
 MAX_LATE_SHARE, LATE_SAMPLE_COUNT = 0.2, 32
 MIN_CONGESTED_CONNECTIONS = 5  # More than a replica has peers.
 MIN_MEASURED_SECONDS, MIN_MEASURED_BYTES = 0.04, 16_000  # For a delivery rate.
 MAX_DRAIN_SECONDS = 2.0  # A delay that outlasts this much draining is caused by other traffic.
 MAX_JITTER_SECONDS = 0.15  # A longer delay includes a retransmission.
 MAX_IDLE_DELAY_SECONDS = 1.0  # Bounds what one forged or retransmitted sample adds to the window.
+# Between two deliveries of a full link: slices that share it end together, and processes stall.
+MAX_BUSY_GAP_SECONDS = 0.1
 JITTER_SAMPLE_COUNT = 32
 MEMORY_SECONDS = 15.0  # Of the peak rate. After this idle time, all is reset.
 IDLE_SECONDS = SAMPLE_SECONDS
@@ -68,6 +72,7 @@ class RateState(ctypes.Structure):
         ("peak_rate", ctypes.c_double),
         ("tolerated_delay", ctypes.c_double),  # That of other traffic.
         ("high_sample_count", ctypes.c_int64),  # Consecutive.
+        ("queue_end_time", ctypes.c_double),  # Until then, members' bytes meet a short queue.
         ("last_delay", ctypes.c_double),
         ("jitter", ctypes.c_double),  # The mean difference between consecutive delays.
         ("late_share", ctypes.c_double),  # Of recent samples, delayed by a retransmission.
@@ -118,11 +123,7 @@ class LinkRate:
         """Return the bytes per second that are admitted now."""
         state, proven_rate = self._state, self.get_proven_rate()
         rate: float = (state.capacity or INITIAL_BYTES_PER_SECOND) * (1 - state.drain_share)
-        undelivered_bytes = min(state.reserved_bytes, state.admitted_bytes) - state.delivered_bytes
-        round_trip_seconds = state.round_trip_seconds + state.tolerated_delay
-        window_seconds = WINDOW_ROUND_TRIPS * round_trip_seconds + WINDOW_SECONDS
-        is_window_full = undelivered_bytes > self._burst_bytes + window_seconds * proven_rate
-        if is_window_full or state.admission_time < state.calibration_end_time:
+        if self._is_window_full(proven_rate) or state.admission_time < state.calibration_end_time:
             rate = FULL_WINDOW_SHARE * proven_rate
         return max(rate, MIN_BYTES_PER_SECOND)
 
@@ -199,7 +200,11 @@ class LinkRate:
         self._settle_admissions(now)
         state.sample_times[slot], state.sample_delays[slot] = now, delay_seconds
         # A queue of the link's own bytes would have delivered some while this sample waited.
-        if self._get_high_delay() < delay_seconds < now - state.delivery_time:
+        if (
+            self._get_high_delay()
+            < delay_seconds
+            < now - state.delivery_time - MAX_BUSY_GAP_SECONDS
+        ):
             state.tolerated_delay = state.last_delay = min(delay_seconds, MAX_IDLE_DELAY_SECONDS)
         state.delivery_time = now
         state.delivered_bytes += byte_count
@@ -238,6 +243,13 @@ class LinkRate:
         if state.late_share > MAX_LATE_SHARE and is_backlogged and now < state.honest_end_time:
             state.calibration_end_time = now + TIMEOUTS.ping_interval_seconds
 
+    def _is_window_full(self, proven_rate: float) -> bool:
+        state = self._state
+        undelivered_bytes = min(state.reserved_bytes, state.admitted_bytes) - state.delivered_bytes
+        round_trip_seconds = state.round_trip_seconds + state.tolerated_delay
+        window_seconds = WINDOW_ROUND_TRIPS * round_trip_seconds + WINDOW_SECONDS
+        return bool(undelivered_bytes > self._burst_bytes + window_seconds * proven_rate)
+
     def _settle_admissions(self, now: float) -> None:
         """Call this before the rate changes."""
         state = self._state
@@ -252,7 +264,9 @@ class LinkRate:
         state.admission_time = max(state.admission_time, now)
         state.admitted_bytes = min(state.admitted_bytes + seconds * rate, limit_bytes)
         sent_bytes = min(state.reserved_bytes, state.admitted_bytes)
-        decay = math.exp(-seconds / UNDELIVERED_LIFETIME_SECONDS)
+        has_queue = now < state.queue_end_time
+        lifetime_seconds = QUEUED_LIFETIME_SECONDS if has_queue else UNDELIVERED_LIFETIME_SECONDS
+        decay = math.exp(-seconds / lifetime_seconds)
         state.delivered_bytes = sent_bytes - decay * max(sent_bytes - state.delivered_bytes, 0)
 
     def _record_wait(self, start_time: float, now: float) -> None:
@@ -278,9 +292,18 @@ class LinkRate:
         decay = math.exp(-seconds / MEMORY_SECONDS)
         weight = -math.expm1(-seconds / self._get_measured_seconds())
         state.delivery_rate += weight * (byte_count / seconds - state.delivery_rate)
-        state.peak_rate = max(decay * state.peak_rate, state.delivery_rate)
+        # A process that has stalled reads at once what arrived meanwhile, faster than any link.
+        state.peak_rate = max(decay * state.peak_rate, min(state.delivery_rate, state.capacity))
         delay = delays[len(delays) // 4]  # A queue on the shared link delays every connection.
         state.tolerated_delay = min(state.tolerated_delay, delay)
+        # A longer delay is that of a proxy or a deep buffer, which holds the bytes without a loss.
+        has_short_queue = TARGET_DELAY_SECONDS < delay < MAX_JITTER_SECONDS
+        if has_short_queue and state.has_congested and now < state.honest_end_time:
+            state.queue_end_time = now + MAX_BUSY_GAP_SECONDS
+        else:
+            state.queue_end_time = 0
+        if state.queue_end_time and self._is_window_full(self.get_proven_rate()):
+            state.tolerated_delay = state.jitter = 0
         is_high = delay > self._get_high_delay() and now > state.distrust_end_time
         if is_high != bool(state.congestion_time):
             self._start_phase(start_time if is_high else 0)
@@ -293,7 +316,7 @@ class LinkRate:
             )
         if is_high:
             self._reduce_rate(delays, waited_seconds, state.wait_time > start_time)
-        else:
+        elif start_time >= state.calibration_end_time:  # A reduced rate tests no capacity.
             self._increase_rate(min(waited_seconds, MIN_MEASURED_SECONDS))
         self._undo_unconfirmed_reductions(now)
 
@@ -381,6 +404,6 @@ class LinkRate:
             state.congestion_rate = max(state.congestion_rate, mean_rate)
             # A short delay may be jitter, so the capacity falls gradually.
             min_capacity = state.capacity * math.exp(-INTERVAL_SECONDS / DRAIN_SECONDS)
-            state.capacity = max(state.congestion_rate, min_capacity)
+            state.capacity = min(max(state.congestion_rate, min_capacity), state.peak_rate)
         if state.waited_seconds > MAX_DRAIN_SECONDS + 2 * delay:
             state.tolerated_delay = min(state.congestion_delay, delay)
