@@ -74,10 +74,10 @@ def test_late_chargeback_adds_no_legitimate_row_in_a_split_by_directories(tmp_pa
     assert counts[0] == counts[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table keeps its spelled days")
-def test_table_with_named_zones_reserves_the_days_of_members_in_utc(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offsets name no zone")
+def test_table_with_offsets_before_abbreviations_reserves_the_days_of_members_in_utc(tmp_path):
     settings = {"id_column": ID_COLUMN, "has_member_rows": True, "reference_fraction": 0.75}
     table = create_window(0, 20)
-    zoned_table = format_times(table, ZONE_PATTERNS["java"], ZoneInfo("America/New_York"))
+    zoned_table = format_times(table, ZONE_PATTERNS["go"], ZoneInfo("America/New_York"))
     zoned, typed = (read_table(tmp_path, item, **settings) for item in (zoned_table, table))
     assert (mark_parts(zoned)[0] == mark_parts(typed)[0]).all()

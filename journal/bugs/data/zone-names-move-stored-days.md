@@ -8,6 +8,6 @@
 - **Fix:** the new reading is a field of the rule, which older members may ignore. A job with `has_member_rows` sets it
   if it changes no day of the table, and its warm starts keep it.
 - **Rejected:** setting it in every new rule. Members of 0.5.0 would then either decline the job or train on reserved rows.
-- **Cost:** a table with named zones still has its local days, so members in UTC differ from it, as in 0.5.0
-  (`tests/known_issues/test_related_rows.py`).
+- **Cost:** a table with named zones kept its local days, so members in UTC differed from it, as in 0.5.0, until
+  [the rule got a zone](table-with-a-named-zone.md).
 - **Test:** `test_table_with_named_zones_keeps_the_days_of_release_0_5`.

@@ -12,8 +12,8 @@ MAX_SPEC_BYTES = 32 << 20
 IGNORABLE_SPEC_FIELDS = (
     "expands_float_ids",
     "features.key_form",
-    "member_rule.reads_zone_names",
-    "split.rules.reads_zone_names",
+    "member_rule.time_zone",
+    "split.rules.time_zone",
 )
 
 

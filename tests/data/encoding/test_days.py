@@ -1,4 +1,5 @@
 from datetime import datetime, timedelta, timezone
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import pyarrow as pa
@@ -6,14 +7,16 @@ import pytest
 
 from fedauc.data.batches.batch import Batch
 from fedauc.data.encoding.days import MISSING_DAY, read_days
+from fedauc.data.errors import DataError
 
 SECONDS = np.random.default_rng(0).integers(1_600_000_000, 1_900_000_000, 300)
 FORMATS = ["%Y-%m-%d", "%Y-%m-%dT%H:%M:%SZ", "%Y/%m/%d %H:%M", "%d.%m.%Y %H:%M", "%Y%m%d"]
 FORMATS += ["%-d %b %Y %H:%M", "%d-%b-%y", "%d%b%Y:%H:%M", "%B %-d, %Y %I:%M %p"]
 
 
-def read_column(values):
-    return read_days(Batch("table", pa.table({"time": values}), np.arange(len(values))), "time")
+def read_column(values, **options):
+    batch = Batch("table", pa.table({"time": values}), np.arange(len(values)))
+    return read_days(batch, "time", **options)
 
 
 def format_times(pattern, offset_minutes=0):
@@ -51,6 +54,35 @@ def format_times(pattern, offset_minutes=0):
 )
 def test_every_spelling_gives_the_same_day(values):
     assert read_column(values).tolist() == (SECONDS // 86_400).tolist()
+
+
+@pytest.mark.parametrize("time_zone", ["America/New_York", "Asia/Kathmandu", "Pacific/Auckland"])
+@pytest.mark.parametrize(
+    "values",
+    [
+        pa.array(SECONDS * 10**9, pa.timestamp("ns", "UTC")),
+        pa.array(SECONDS, pa.timestamp("s", "Asia/Tokyo")),
+        *(format_times(f"%Y-%m-%dT%H:%M:%S{end}") for end in ("Z", " UTC", "Z[UTC]", "+00")),
+        format_times("%Y-%m-%d %H:%M:%S.%f%z", -210),
+        format_times("%Y-%m-%d %H:%M:%S.000 Asia/Kolkata", 330),
+        SECONDS + 0.5,
+        (SECONDS * 1000).astype(str),
+    ],
+)
+def test_every_instant_has_its_day_in_the_time_zone(values, time_zone):
+    dates = [datetime.fromtimestamp(value, ZoneInfo(time_zone)).date() for value in SECONDS]
+    days = read_column(values, time_zone=time_zone)
+    assert days.astype("M8[D]").tolist() == dates
+
+
+@pytest.mark.parametrize("values", [SECONDS.astype("M8[s]"), format_times("%Y-%m-%d %H:%M")])
+def test_timestamp_without_a_zone_has_the_day_that_it_spells_in_any_time_zone(values):
+    assert read_column(values, time_zone="Asia/Tokyo").tolist() == (SECONDS // 86_400).tolist()
+
+
+def test_unknown_time_zone_is_an_error():
+    with pytest.raises(DataError, match="Unknown/Zone"):
+        read_column(pa.array(SECONDS, pa.timestamp("s", "UTC")), time_zone="Unknown/Zone")
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ from contextlib import suppress
 from zoneinfo import ZoneInfo
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from fedauc.data.errors import DataError
@@ -73,6 +74,27 @@ def test_table_with_named_zones_keeps_the_days_of_release_0_5(tmp_path, pattern)
         path = write_table(tmp_path / "member.parquet", member_table)
         results.append((holdout.row_hashes.tolist(), count_trained_rows(path, holdout.spec)))
     assert results[0] == results[1]
+
+
+@pytest.mark.parametrize("table_pattern", ["java", "trino"])
+@pytest.mark.parametrize("member_pattern", [None, "java", "go", "oracle"])
+def test_table_with_a_named_zone_reserves_the_same_rows_of_a_member_in_any_zone(
+    tmp_path, table_pattern, member_pattern
+):
+    table = format_times(MEMBER_TABLE, ZONE_PATTERNS[table_pattern], ZoneInfo("America/New_York"))
+    spec, member_table = read_table(tmp_path, table, **SETTINGS).spec, MEMBER_TABLE
+    if member_pattern:
+        pattern = ZONE_PATTERNS[member_pattern].replace("America/New_York", "Asia/Tokyo")
+        member_table = format_times(MEMBER_TABLE, pattern, ZoneInfo("Asia/Tokyo"))
+    else:
+        times = MEMBER_TABLE["event_time"].cast(pa.timestamp("us", "UTC"))
+        member_table = set_column(MEMBER_TABLE, "event_time", times)
+    expected, actual = (
+        load_member_rows(write_table(tmp_path / name, item), spec, "label", (10**5, 10**5), 0)
+        for name, item in (("table.parquet", table), ("member.parquet", member_table))
+    )
+    assert 0 < len(expected.negative) < 0.8 * len(table)
+    assert np.array_equal(np.sort(actual.negative, axis=0), np.sort(expected.negative, axis=0))
 
 
 def test_member_with_the_other_date_order_loses_no_row(tmp_path):

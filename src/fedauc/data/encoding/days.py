@@ -1,4 +1,4 @@
-"""An instant has one calendar day, that of UTC, whichever type, format and time zone hold it.
+"""An instant has one calendar day, that in `time_zone`, whichever type, format and zone hold it.
 
 A timestamp without a zone has the day that it spells.
 """
@@ -12,10 +12,11 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedauc.data.batches.batch import Batch, convert_to_plain_type
+from fedauc.data.errors import DataError
 from fedauc.data.features.spec import normalize_column_name
 from fedauc.data.features.split import DateOrder
 
-MISSING_DAY = 0
+MISSING_DAY, UTC_ZONE = 0, "UTC"
 
 _TIME_NAME = re.compile(r"time(stamp)?(_utc)?$|date$|(^|_)(ts|dt|at|epoch|booked|posted)$")
 _MUTABLE_TIME_NAME = re.compile(
@@ -36,11 +37,12 @@ _ORDERED_PATTERNS: dict[DateOrder | None, dict[str, str]] = {
     "day_first": {rf"{_DAY}[-/.]{_MONTH}[-/.]{_SHORT_YEAR}": "%y-%m-%d"},
     "month_first": {rf"{_MONTH}[-/.]{_DAY}[-/.]{_SHORT_YEAR}": "%y-%m-%d"},
 }
+_ZONE_NAME = r"(?P<zone_name>[A-Z][A-Za-z_]+/[\w/+-]+)"
 # An offset or else a zone's name follows the time. A name after an offset adds nothing.
 _ZONED_TIME = (
     r"[T :](?P<hour>\d\d?)[:.](?P<minute>\d\d)(?:[:.][\d.,]+)? ?(?P<half>[AaPp][Mm])? ?"
     r"(?:(?:GMT|UTC)?(?P<zone_hours>[+-]\d\d):?(?P<zone_minutes>\d\d)?(?:[ \[].*)?"
-    r"|\[?(?P<zone_name>[A-Z][A-Za-z_]+/[\w/+-]+)\]?)\s*$"
+    rf"|\[?{_ZONE_NAME}\]?|(?:Z|UTC|GMT)(?:\[.*)?)\s*$"
 )
 # fedauc 0.5 read only an offset that ends the text.
 _OFFSET_TIME = (
@@ -63,18 +65,17 @@ def is_named_as_mutable(column: str) -> bool:
 
 
 def read_days(
-    batch: Batch, column: str, order: DateOrder | None = None, reads_zone_names: bool = True
+    batch: Batch, column: str, order: DateOrder | None = None, time_zone: str | None = UTC_ZONE
 ) -> NDArray[np.int32]:
     """Return each row's day since 1970, or `MISSING_DAY` if its cell is not a date.
 
-    Without `reads_zone_names`, a text's only zone is an offset that ends it, as in fedauc 0.5.
+    With `time_zone=None`, days are those of UTC, and a text's only zone is an offset that ends it,
+    as in fedauc 0.5.
     """
-    values = convert_to_plain_type(batch.get_column(column))
-    if isinstance(values, pa.DictionaryArray):
-        values = values.dictionary_decode()
+    values = _get_plain_values(batch, column)
     try:
         if isinstance(values, pa.TimestampArray):
-            return _count_days(values.cast(pa.timestamp(values.type.unit)))
+            return _count_local_days(values, time_zone if values.type.tz else None)
         if isinstance(values, pa.Date32Array | pa.Date64Array):
             return _count_days(values)
         texts = values.cast(pa.string())
@@ -87,24 +88,40 @@ def read_days(
         fields = (pc.struct_field(matches, name) for name in ("year", "month", "day"))
         dates = pc.binary_join_element_wise(*fields, "-")
         days[rows] = _count_days(pc.strptime(dates, date_format, "s", error_is_null=True))
-    time_pattern = _ZONED_TIME if reads_zone_names else _OFFSET_TIME
-    days += _compute_zone_shifts(texts, days, time_pattern) * (days != MISSING_DAY)
+    _convert_zoned_days(texts, days, time_zone)
     if len(rows := np.flatnonzero(days == MISSING_DAY)):
         numbers, (low, high) = batch.take_rows(rows).parse_numbers(column)[0], _UNIX_SECONDS_RANGE
         for unit in (1, 1e3, 1e6, 1e9):
             is_time = (low * unit <= numbers) & (numbers < high * unit)
-            days[rows[is_time]] = numbers[is_time] // (unit * _SECONDS_PER_DAY)
+            instants = pa.array((numbers[is_time] // unit).astype(np.int64).astype("M8[s]"))
+            days[rows[is_time]] = _count_local_days(instants, time_zone)
         is_serial = (SERIAL_DAY_RANGE[0] <= numbers) & (numbers <= SERIAL_DAY_RANGE[1])
         days[rows[is_serial]] = numbers[is_serial] - _SERIAL_DAY_OF_1970
     return days
 
 
-def _compute_zone_shifts(
-    texts: pa.Array, days: NDArray[np.int32], time_pattern: str
-) -> NDArray[np.int32]:
-    """Return each text's day in UTC minus the day that it spells, which `days` has."""
-    shifts, matches = np.zeros(len(texts), np.int32), pc.extract_regex(texts, time_pattern)
-    is_zoned, matches = np.asarray(matches.is_valid()), matches.drop_null()
+def find_zone_name(batch: Batch, column: str) -> str | None:
+    """Return the first known zone, such as `America/New_York`, that ends one of the texts."""
+    with suppress(pa.ArrowException):  # The type has no text form.
+        texts = _get_plain_values(batch, column).cast(pa.string())
+        matches = pc.extract_regex(texts, rf"{_ZONE_NAME}\]?\s*$").drop_null()
+        for name in matches.field("zone_name").unique().to_pylist():
+            with suppress(DataError):
+                _count_local_days(pa.array([0], pa.timestamp("s")), name)
+                return str(name)
+    return None
+
+
+def _get_plain_values(batch: Batch, column: str) -> pa.Array:
+    values = convert_to_plain_type(batch.get_column(column))
+    return values.dictionary_decode() if isinstance(values, pa.DictionaryArray) else values
+
+
+def _convert_zoned_days(texts: pa.Array, days: NDArray[np.int32], time_zone: str | None) -> None:
+    """Replace in `days` the day that each text with a zone spells by its day in `time_zone`."""
+    matches = pc.extract_regex(texts, _ZONED_TIME if time_zone else _OFFSET_TIME)
+    is_zoned = np.asarray(matches.is_valid()) & (days != MISSING_DAY)
+    matches = matches.filter(is_zoned)
     hour, minute, zone_hours, zone_minutes = (
         np.asarray(pc.utf8_lpad(matches.field(name), 1, "0").cast(pa.float32()))
         for name in ("hour", "minute", "zone_hours", "zone_minutes")
@@ -116,16 +133,31 @@ def _compute_zone_shifts(
         60 * zone_hours + np.copysign(zone_minutes, zone_hours),
         matches.field("zone_name"),
     )
+    local_seconds = days[is_zoned] * np.int64(_SECONDS_PER_DAY) + 60 * minutes.astype(int)
     for name in filter(None, names.unique().to_pylist()):
         rows = np.asarray(pc.equal(names, name))
-        seconds = days[is_zoned][rows] * np.int64(_SECONDS_PER_DAY) + 60 * minutes[rows].astype(int)
+        seconds = local_seconds[rows]
         with suppress(pa.ArrowInvalid):  # It is no zone's name.
             instants = pc.assume_timezone(
                 seconds.astype("M8[s]"), name, ambiguous="earliest", nonexistent="earliest"
             )
             offsets[rows] = (seconds - np.asarray(instants.cast(pa.int64()))) / 60
-    shifts[is_zoned] = (minutes - offsets) // (24 * 60)
-    return shifts
+    instants = pa.array((local_seconds - 60 * offsets.astype(int)).astype("M8[s]"))
+    days[is_zoned] = _count_local_days(instants, time_zone)
+
+
+def _count_local_days(instants: pa.TimestampArray, time_zone: str | None) -> NDArray[np.int32]:
+    """`instants` without a zone are in UTC."""
+    unit = instants.type.unit
+    if time_zone in (None, UTC_ZONE):  # That needs no time zone database.
+        return _count_days(instants.cast(pa.timestamp(unit)))
+    try:
+        return _count_days(pc.local_timestamp(instants.cast(pa.timestamp(unit, time_zone))))
+    except pa.ArrowInvalid as error:
+        raise DataError(
+            f"the job's days are those of the time zone {time_zone!r}, which this machine does not "
+            "know; install the system's tzdata package"
+        ) from error
 
 
 def _count_days(times: pa.Array) -> NDArray[np.int32]:

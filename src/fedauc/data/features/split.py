@@ -26,7 +26,7 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
     time_column: str | None = None
     date_order: DateOrder | None = None  # Of a text such as `03/04/2026`. With None, it is no date.
     expands_java_codes: bool = False  # In `split_column`. Earlier releases hashed the spelling.
-    reads_zone_names: bool = False  # In `time_column`: see `read_days` and `enable_zone_names`.
+    time_zone: str | None = None  # Of the days: see `read_days` and `select_time_zone`.
     # Only rules of earlier releases have the remaining fields.
     constant_columns: tuple[str, ...] = ()  # fedauc 0.2 also hashed the numbers in these.
     constant_hash: int = 0  # The hash of `constant_columns`, if 0.3 or 0.4 replaced them by it.
@@ -45,7 +45,7 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
     def get_day_rule(self) -> "SplitRule":
         """Return the rule whose only key is the day."""
         rule = SplitRule((), None, self.reference_fraction, None, self.time_column, self.date_order)
-        return msgspec.structs.replace(rule, reads_zone_names=self.reads_zone_names)
+        return msgspec.structs.replace(rule, time_zone=self.time_zone)
 
     def describe_key(self) -> str:
         if self.time_column:

@@ -33,9 +33,9 @@ from fedauc.data.splitting.row_hashes import (
 from fedauc.data.splitting.split_rules import (
     SplitSettings,
     create_rule,
-    enable_zone_names,
     inherit_rule,
     require_identity,
+    select_time_zone,
 )
 from fedauc.data.splitting.trained_hashes import (
     encode_trained_hashes,
@@ -85,8 +85,8 @@ def split_table(
             rule, parent, warm_start_error = None, None, str(error)
             is_moved = np.zeros_like(table.labels)
     rule = rule or create_rule(table, settings, spec, promoted)
-    if settings.has_member_rows and rule.time_column:
-        rule = enable_zone_names(table, rule)
+    if settings.has_member_rows and rule.time_column and not rule.time_zone:
+        rule = select_time_zone(table, rule)
     is_selected = table.mark_selected_rows(rule)
     is_trained = is_selected | is_moved
     is_report, is_compared, caveat = _limit_fraud_rows(~is_trained, table.labels), None, ""

@@ -36,7 +36,7 @@ class HashedTable:
             return self._key_hashes[rule]
         if rule.time_column and rule != (day_rule := rule.get_day_rule()):
             # Both halves have other uses too.
-            row_rule = replace(rule, time_column=None, date_order=None, reads_zone_names=False)
+            row_rule = replace(rule, time_column=None, date_order=None, time_zone=None)
             row_hashes = self.hash_keys(row_rule)
             self._key_hashes[rule] = combine_hashes(self.hash_keys(day_rule), row_hashes)
         else:

@@ -60,7 +60,7 @@ def hash_rows(
             hashes[is_missing] = mix_bits(totals)[is_missing]
     if rule.time_column:
         column = names[normalize_column_name(rule.time_column)]
-        days = read_days(batch, column, rule.date_order, rule.reads_zone_names)
+        days = read_days(batch, column, rule.date_order, rule.time_zone)
         # Reversed bits spread consecutive days evenly: at a fraction of 0.5, the days alternate.
         return combine_hashes(_reverse_bits(days).astype(np.uint64) << np.uint64(32), hashes)
     return hashes

@@ -12,7 +12,12 @@ from typing import get_args
 import numpy as np
 from msgspec.structs import replace
 
-from fedauc.data.encoding.days import is_named_as_mutable, is_named_as_time
+from fedauc.data.encoding.days import (
+    UTC_ZONE,
+    find_zone_name,
+    is_named_as_mutable,
+    is_named_as_time,
+)
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import FeatureSpec, normalize_column_name
 from fedauc.data.features.split import UNUSED_ROW_HASH, DateOrder, Split, SplitRule
@@ -20,6 +25,7 @@ from fedauc.data.splitting.hashed_table import HashedTable
 from fedauc.data.splitting.row_hashes import (
     decode_days,
     exclude_columns,
+    map_column_names,
 )
 from fedauc.data.splitting.trained_rows import RowIdentityError, get_stored_split
 from fedauc.data.storage.hive import parse_partitions
@@ -142,14 +148,18 @@ def create_rule(
     return rule
 
 
-def enable_zone_names(table: HashedTable, rule: SplitRule) -> SplitRule:
-    """Let members read named zones, unless that would change the day of a row of `table`.
+def select_time_zone(table: HashedTable, rule: SplitRule) -> SplitRule:
+    """Let members read named zones, in a `time_zone` that changes the day of no row of `table`.
 
     Earlier rules and members of fedauc 0.5 give such a row the day that it spells.
     """
-    zoned_rule = replace(rule, reads_zone_names=True)
-    days, zoned_days = (table.hash_keys(item.get_day_rule()) for item in (rule, zoned_rule))
-    return zoned_rule if np.array_equal(days, zoned_days) else rule
+    batch, days = table.batches[0], table.hash_keys(rule.get_day_rule())
+    column = map_column_names(batch)[normalize_column_name(rule.time_column or "")]
+    for time_zone in filter(None, [find_zone_name(batch, column), UTC_ZONE]):
+        zoned_rule = replace(rule, time_zone=time_zone)
+        if np.array_equal(days, table.hash_keys(zoned_rule.get_day_rule())):
+            return zoned_rule
+    return rule
 
 
 def require_identity(table: HashedTable, settings: SplitSettings, split: Split) -> None:
