@@ -1,6 +1,7 @@
 """A member's consent, history, records and cache under write failures and concurrent edits."""
 
 import asyncio
+import errno
 import json
 import resource
 import threading
@@ -149,6 +150,19 @@ async def test_failed_writes_are_retried(member):
         await assert_condition_is_reached(lambda: member.read_state() == ("label", 1))
         await assert_condition_is_reached(lambda: read_events(member.config.directory))
         await assert_condition_is_reached(lambda: [*member.config.directory.glob("trained/0*")])
+
+
+@run_in_loop
+async def test_pins_of_a_job_on_a_full_disk_outlast_a_restart(member, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(consent, "replace_file", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+        async with member.run_in_background():
+            member.start_job()
+            await wait_until_async(lambda: member.reports)
+    assert member.read_state() == (None, 0)
+    async with OfflineMember(member.config, member.bank).run_in_background():
+        await assert_condition_is_reached(lambda: member.read_state()[0] == "label")
+    assert load_consent(member.config.directory).columns == member.bank.spec.column_names
 
 
 @pytest.mark.parametrize("seed", range(5))

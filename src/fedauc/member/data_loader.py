@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
+import msgspec
 import pyarrow as pa
 from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
@@ -42,6 +43,7 @@ from fedauc.member.consent import CONSENT_FILE, Consent, ConsentError, load_cons
 from fedauc.member.data_checks import CheckResult, LocalFinding, check_partitions
 from fedauc.member.data_history import DataHistory, JobRecord, load_history, save_history
 from fedauc.member.partition_cache import CacheEntry, PartitionCache, read_revisions
+from fedauc.member.reserve import RESERVE_DIRECTORY, ReserveFile
 from fedauc.member.row_keys import RowKey, create_row_key
 from fedauc.member.trained_rows import TrainedRows, describe_trained_rows, hash_partitions
 from fedauc.protocol.data_report import (
@@ -57,6 +59,7 @@ from fedauc.training.contract.payload import MAX_BATCH_ROWS
 
 # `min_class_rows` counts distinct rows, so the sample has this multiple of it, to allow for copies.
 MIN_SAMPLE_FACTOR = 16
+CONSENT_RESERVE_BYTES = 256 << 10
 
 
 class DataFaultError(FedaucError):
@@ -109,7 +112,9 @@ class CheckedRows(NamedTuple):
 class DataLoader:
     """Every method that reads or writes files may run in a thread."""
 
-    def __init__(self, config: MemberConfig, is_read_only: bool = False) -> None:
+    def __init__(
+        self, config: MemberConfig, is_read_only: bool = False, has_reserve: bool = False
+    ) -> None:
         """`is_read_only` leaves the cache directory to the member process that may be running."""
         if config.data is None:
             raise ConfigError("no data is configured; pass --data or set `data` in member.toml")
@@ -117,7 +122,11 @@ class DataLoader:
         self._config = config
         self._history = load_history(config.state_directory)
         self._unsaved_consent = Consent()  # Holds the pins until they are in the file.
-        self._has_unsaved_state = False
+        reserve_path = config.state_directory / RESERVE_DIRECTORY / "consent"
+        self._reserve = ReserveFile(reserve_path, CONSENT_RESERVE_BYTES * has_reserve)
+        for entry in self._reserve.entries:
+            self._unsaved_consent = msgspec.json.decode(entry, type=Consent)
+        self._has_unsaved_state = has_reserve and bool(self._reserve.entries)
         self._state_lock = threading.Lock()
         path = None if is_read_only else config.state_directory / CACHE_DIRECTORY
         self._cache_directory = CacheDirectory(path, is_enabled=config.cache == "disk")
@@ -266,13 +275,16 @@ class DataLoader:
                 pins = self._unsaved_consent
                 modify_consent(self._config, lambda stored: stored.fill_pins(pins))
                 self._unsaved_consent = Consent()
+                self._reserve.clear_entries()
                 save_history(directory, self._history)
             except (OSError, ConsentError) as error:
                 self._has_unsaved_state = True
                 cause = error.strerror if isinstance(error, OSError) else f"invalid {CONSENT_FILE}"
+                entry = msgspec.json.encode(self._unsaved_consent)
+                is_reserved = entry in self._reserve.entries or self._reserve.append_entry(entry)
                 text = (
                     f"the member cannot write to its directory ({cause}); until it can, a restart "
-                    "loses its pinned columns and data history"
+                    f"loses its {'' if is_reserved else 'pinned columns and '}data history"
                 )
                 return DataFinding(kind="source", text=text)
         return None

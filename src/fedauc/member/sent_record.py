@@ -1,7 +1,7 @@
 """A member's own record of what it sent: one JSON Lines file per job, under records/.
 
 A line is written and synced before its message is sent. If that fails, the line stays in memory
-until a later write succeeds, so a full disk does not stop the member.
+and in a `ReserveFile` until a later write succeeds, so a full disk does not stop the member.
 """
 
 import logging
@@ -15,6 +15,7 @@ import msgspec
 
 from fedauc.errors import describe_error
 from fedauc.files import sync_path
+from fedauc.member.reserve import RESERVE_DIRECTORY, ReserveFile
 from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.member_messages import Assignment, Receipt, compute_payload_digest
 
@@ -24,6 +25,7 @@ RECORD_DIRECTORY = "records"
 # In format 1, `files_checksum` is that of the concatenated files. Before 3, receipts lack `digest`.
 FORMAT_VERSION = 3
 MAX_PENDING_LINE_COUNT = 100_000
+RESERVE_BYTES = 4 << 20  # About 20,000 lines.
 _APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
 
 
@@ -37,6 +39,10 @@ class SentRecord:
         self._update_digests: set[str] = set()  # Of the payloads sent under `_update_id`.
         self._last_fields: dict[str, dict[str, object]] = {}  # By event.
         self._warned_job_ids: set[int] = set()
+        path = member_directory / RESERVE_DIRECTORY / RECORD_DIRECTORY
+        self._reserve = ReserveFile(path, RESERVE_BYTES * is_durable)
+        self._load_reserved_lines()
+        self.flush_lines()
 
     def add_report(
         self, assignment: Assignment, report: DataReport, columns: list[str], checksum: str
@@ -79,6 +85,27 @@ class SentRecord:
         """Write the pending lines, as far as possible."""
         for job_id in list(self._pending_lines):
             self._flush_job_lines(job_id)
+        if not self._pending_lines:
+            self._reserve.clear_entries()
+
+    def retry_writes(self) -> None:
+        self.flush_lines()
+        self._reserve.allocate_blocks()
+
+    def _load_reserved_lines(self) -> None:
+        """Skip those that were written before the restart. Each line has a unique time."""
+        stored_lines: dict[int, set[bytes]] = {}
+        for entry in self._reserve.entries:
+            job_id, line = msgspec.msgpack.decode(entry, type=tuple[int, bytes])
+            if job_id not in stored_lines:
+                stored_lines[job_id] = set()
+                with suppress(OSError), Path(self._get_path(job_id)).open("rb") as file:
+                    stored_lines[job_id].update(file)
+            if line not in stored_lines[job_id]:
+                self._pending_lines.setdefault(job_id, deque()).append(line)
+
+    def _get_path(self, job_id: int) -> str:
+        return f"{self._directory}/job-{job_id:06d}.jsonl"
 
     def _flush_job_lines(self, job_id: int) -> None:
         lines = self._pending_lines[job_id]
@@ -105,10 +132,12 @@ class SentRecord:
             if sum(map(len, self._pending_lines.values())) > MAX_PENDING_LINE_COUNT:
                 next(iter(self._pending_lines.values())).popleft()
             self.flush_lines()
+            if job_id in self._pending_lines:
+                self._reserve.append_entry(msgspec.msgpack.encode((job_id, line)))
 
     def _write_line(self, job_id: int, line: bytes) -> None:
         """Append all of `line`, or nothing."""
-        path = f"{self._directory}/job-{job_id:06d}.jsonl"
+        path = self._get_path(job_id)
         try:
             descriptor = os.open(path, _APPEND_FLAGS, 0o666)
         except FileNotFoundError:

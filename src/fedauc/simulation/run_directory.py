@@ -44,6 +44,7 @@ _MEMBER_PATTERNS = (
     *("member.toml", "consent.toml", "data-history.json", MODEL_FILE),
     *("cache/last.job", "cache/*.partition", f"cache/{_TEMPORARY_PATTERN}"),
     f"records/job-{6 * '[0-9]'}.jsonl",
+    *("reserve/records", "reserve/consent"),
     *(f"trained/{10 * '[0-9]'}-*", f"trained/{_TEMPORARY_PATTERN}"),
 )
 _CLUSTER_PATTERNS = (
