@@ -63,13 +63,19 @@ def _write_bins(
                 count += step * (edges[column, count + step - 1] < value)
             is_missing = missing_input != NO_INPUT and rows[row, missing_input] != 0
             bins[row, column] = MISSING_BIN if is_missing else count
+    codes, previous_inputs = np.empty(len(rows), np.int64), (-1, -1, -1, -1)
     for entry in range(len(categorical)):
         column, start, count, lookup_input, lookup_size, offset, fold_stride = categorical[entry]
-        for row in range(len(rows)):
+        inputs = start, count, lookup_input, lookup_size
+        # The columns of one feature are adjacent, and have the same codes.
+        for row in range(0 if inputs == previous_inputs else len(rows)):
             code, maximum = count, 0.5
             if lookup_size and rows[row, lookup_input] > 0:
                 code += int(min(rows[row, lookup_input] / LOOKUP_INPUT_UNIT, lookup_size - 1))
             for index in range(count):
                 if rows[row, start + index] > maximum:
                     code, maximum = index, rows[row, start + index]
-            bins[row, column] = table[offset + fold_stride * variants[row] + code]
+            codes[row] = code
+        for row in range(len(rows)):
+            bins[row, column] = table[offset + fold_stride * variants[row] + codes[row]]
+        previous_inputs = inputs
