@@ -17,13 +17,18 @@ class GrowthRates(NamedTuple):
     learning_rate: float
     probe_split_count: float  # The most splits of a probe other than the root.
     root_length: float  # The root's most coordinates. Other probes get the rest of a request.
+    initial_level_count: float  # See `initial_nodes.py`.
 
 
 FRAUD_ROW_COUNTS = 40_000, 640_000
-RATES = GrowthRates(0.7, 0.25, 2, 4000), GrowthRates(0.9, 0.4, 4, 1500)
+RATES = GrowthRates(0.7, 0.25, 2, 4000, 0), GrowthRates(0.9, 0.4, 4, 1500, 2)
+
+
+def compute_job_size(fraud_row_count: float) -> float:
+    """Return the position between `FRAUD_ROW_COUNTS`, from 0 to 1 on a logarithmic scale."""
+    return float(np.interp(np.log1p(fraud_row_count), np.log1p(FRAUD_ROW_COUNTS), (0, 1)))
 
 
 def compute_growth_rates(fraud_row_count: float) -> GrowthRates:
-    """Interpolate `RATES` between `FRAUD_ROW_COUNTS`, on a logarithmic scale."""
-    size, sizes = np.log1p(fraud_row_count), np.log1p(FRAUD_ROW_COUNTS)
-    return GrowthRates(*(float(np.interp(size, sizes, ends)) for ends in zip(*RATES, strict=True)))
+    size = compute_job_size(fraud_row_count)
+    return GrowthRates(*(float(np.interp(size, (0, 1), ends)) for ends in zip(*RATES, strict=True)))

@@ -51,7 +51,7 @@ def split_probes(
     gains, is_selected = _find_splits(state, request, sums, probe_indexes)
     probes.column_gains[probe_indexes, columns] = gains.clip(max=MAX_STORED_GAIN)
     min_count = min(MIN_SPLIT_COUNT, round(sums.total_mass / MASS_PER_WEAK_SPLIT))
-    min_count *= max(state.gains[-2:]) > MIN_WEAK_SPLIT_GAIN
+    min_count *= max(state.gains[-2:], default=0) > MIN_WEAK_SPLIT_GAIN
     segments, priorities = _select_segments(
         request, gains, len(state.last_bins), min_count, probe_split_count
     )

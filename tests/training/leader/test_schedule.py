@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 
 from fedauc.training.boosting.stages import divide_rounds
@@ -5,7 +6,7 @@ from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.leader.schedule import Phase, Schedule, ScheduleState
 
 
-def count_phase_rounds(compute_auc, first_phase=Phase.DESCENT, **settings):
+def count_phase_rounds(compute_auc, first_phase=Phase.DESCENT, cost_ratio=1, **settings):
     """Return the job's round count in each phase. `compute_auc` takes the phases so far."""
     network_settings = divide_rounds(TrainingSettings(**settings), False).network_settings
     schedule = Schedule(network_settings, ScheduleState(first_phase))
@@ -13,6 +14,7 @@ def count_phase_rounds(compute_auc, first_phase=Phase.DESCENT, **settings):
     while True:
         phases.append(schedule.get_phase(len(phases)))
         waits.append(schedule.is_waiting_round(len(waits)))
+        schedule.record_cost_ratio(cost_ratio)
         if schedule.record_round(len(phases) - 1, compute_auc(phases)):
             assert phases == sorted(phases)
             assert waits == sorted(waits) and all(waits[-2:])
@@ -64,3 +66,24 @@ def test_slow_descent_continues_only_if_members_are_missing(has_missing_members,
     for round_index in range(8):
         schedule.record_round(round_index, 0.0003 * round_index)
     assert schedule.get_phase(8) is expected_phase
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_costlier_rounds_end_a_saturating_stage_sooner(seed):
+    gain, exponent = np.random.default_rng(seed).uniform((0.03, 0.5), (0.1, 1))
+    counts = [
+        count_phase_rounds(lambda phases: -gain * len(phases) ** -exponent, cost_ratio=ratio)
+        for ratio in (1, 2, 4)
+    ]
+    assert sum(counts[0]) > sum(counts[1]) > sum(counts[2])
+
+
+def test_costly_rounds_continue_while_they_gain_and_until_min_rounds():
+    assert sum(count_phase_rounds(lambda phases: 0.01 * min(len(phases), 30), cost_ratio=4)) > 30
+    assert sum(count_phase_rounds(compute_saturating_auc, cost_ratio=4, min_rounds=42)) == 42
+
+
+def test_waiting_rounds_keep_the_ratio_of_the_rounds_without_slow_members():
+    schedule = Schedule(TrainingSettings(), ScheduleState(Phase.WAITING))
+    schedule.record_cost_ratio(4)
+    assert not any(schedule.record_round(index, 0.001 * index) for index in range(10))

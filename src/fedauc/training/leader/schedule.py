@@ -6,7 +6,8 @@
    can take seconds, and they come last because a round without those members undoes their effect.
 
 A phase ends on a plateau of its *quality*: the validation AUC, in refinement plus a share of the
-recall. See journal/decisions/waiting-schedule.md.
+recall. See journal/decisions/waiting-schedule.md. If cheaper boosting rounds can replace a round,
+the phases are shorter by their *cost ratio*, which `round_cost.py` defines.
 """
 
 import enum
@@ -50,6 +51,8 @@ class ScheduleState(msgspec.Struct):
     needs_slow_members: bool = False  # The other members have too few rows for a sum.
     has_missing_members: bool = False  # In the last round.
     repeated_round_count: int = 0
+    length_ratio: float = 1.0  # See `compute_length_ratio`. It is 1 unless rules can follow.
+    cost_ratio: float = 1.0  # In the last prompt round.
 
 
 class Schedule:
@@ -96,6 +99,11 @@ class Schedule:
         if self.state.phase is Phase.REFINEMENT:
             self.state.phase = Phase.DESCENT
 
+    def record_cost_ratio(self, cost_ratio: float) -> None:
+        """Call before `record_round`. Only a prompt round shows which members are slow."""
+        if self.state.phase is not Phase.WAITING:
+            self.state.cost_ratio = cost_ratio
+
     def record_round(
         self, round_index: int, quality: float | None, needs_extension: bool = False
     ) -> bool:
@@ -109,7 +117,7 @@ class Schedule:
         elif needs_extension and state.extension_round_count < MIN_PHASE_ROUND_COUNT:
             state.extension_round_count += 1
         elif state.warmup_round_count:
-            state.warmup_round_count -= 1
+            state.warmup_round_count = max(state.warmup_round_count - round(state.cost_ratio), 0)
         else:
             state.aucs = [*state.aucs, quality][-2 * PLATEAUS[state.phase].window_size :]
             if self._is_phase_complete(round_index + 1):
@@ -122,8 +130,13 @@ class Schedule:
         return self._round_limit - self.deferred_round_count > SHORT_JOB_ROUND_COUNT
 
     def _is_phase_complete(self, round_count: int) -> bool:
-        phase, aucs = self.state.phase, self.state.aucs
+        phase, cost_ratio = self.state.phase, self.state.cost_ratio
         window, max_gain = PLATEAUS[phase]
+        max_gain *= cost_ratio
+        if phase is Phase.DESCENT:
+            # It ends before its momentum overshoots: a short refinement cannot make up for that.
+            window, max_gain = round(window / cost_ratio), max_gain * cost_ratio
+        aucs = self.state.aucs[-2 * window :]
         if phase is Phase.DESCENT and self.state.has_missing_members:
             max_gain /= 2  # The same progress would take far longer in waiting rounds.
         later_round_count = 2 * sum(PLATEAUS[later].window_size for later in Phase if later > phase)

@@ -31,6 +31,7 @@ from fedauc.training.leader.reference import (
     create_reference_tasks,
     run_reference_task,
 )
+from fedauc.training.leader.round_cost import compute_cost_ratio
 from fedauc.training.leader.sum_planner import PlannedSum, PlannerState, ScreenedSum
 from fedauc.training.leader.term_selection import SelectorState, TermSelector, get_wide_network
 from fedauc.training.member.hard_negatives import SAMPLE_FRACTION
@@ -199,6 +200,10 @@ class RoundTrainer:
     def _advance_version(self, step: ProposedStep) -> Snapshot:
         screened = step.screened
         is_sweep = bool(self._selector and self._selector.is_initial_sweep(self._round_index))
+        schedule, participation = self._learner.schedule, self._planner.participation
+        schedule.record_cost_ratio(
+            compute_cost_ratio(schedule.state.length_ratio, self._count_rare_rows(), participation)
+        )
         outcome = self._learner.validate_step(
             self._round_index, step.state, screened.segment, is_sweep, screened.is_deferred
         )
