@@ -59,7 +59,7 @@ class FlowEnd:
         self._clock_offset = 0.0 if own.link else 1e4 * scheduler.random.random()
         self._delivery_time = 0.0
         self._has_uplink = own.machine is not None
-        self._deliveries: deque[Callable[[], object]] = deque()
+        self._deliveries: deque[tuple[bytes, Callable[[], object]]] = deque()
         bottlenecks = [own.machine.uplink] if own.machine else []
         bottlenecks += [peer.machine.downlink] if peer.machine else []
         self._stream = Stream(bottlenecks, lambda: scheduler.now, scheduler.call_later)
@@ -74,8 +74,18 @@ class FlowEnd:
 
     def send(self, byte_count: int, deliver: Callable[[], object]) -> None:
         """Call `deliver` when a message of this length has arrived."""
-        self._deliveries.append(deliver)
-        self.flow.send_message(bytes(byte_count))
+        self._deliveries.append((data := bytes(byte_count), deliver))
+        self.flow.send_message(data)
+
+    def discard_messages(self, byte_count: int) -> None:
+        """Withdraw the messages of this length that have not started."""
+
+        def remove_delivery(data: bytes) -> bool:
+            if len(data) == byte_count:
+                self._deliveries = deque(item for item in self._deliveries if item[0] is not data)
+            return len(data) == byte_count
+
+        self.flow.discard_messages(remove_delivery)
 
     def _get_time(self) -> float:
         return self._scheduler.now + self._clock_offset
@@ -88,7 +98,7 @@ class FlowEnd:
             self._write_report(report)
         self.sent_bytes += end - start
         is_last = end == len(data)
-        deliver = self._deliveries.popleft() if is_last else self.peer.on_partial_message
+        deliver = self._deliveries.popleft()[1] if is_last else self.peer.on_partial_message
         self._write_bytes(
             end - start, partial(self.peer._receive_slice, end - start, is_last, deliver)
         )

@@ -178,6 +178,7 @@ class _LimitedMember(MemberHost):
         self.helper_delay_seconds = 0.0  # Between a key to the leader and its values to the helper.
         self._ends: dict[int, FlowEnd] = {}
         self.session.is_sending = lambda replica_id: self._ends[replica_id].flow.queued_bytes > 0
+        self.session.discard_uploads = self._discard_uploads
         self._has_sent_values = False  # To the helper, so the next `Update` holds only their key.
         self.misbehaviour_probability = self.max_delay_seconds = 0.0
         self._max_compute_seconds = 0.03
@@ -189,6 +190,10 @@ class _LimitedMember(MemberHost):
             self.session.report_data(
                 DataReport(job_id=message.assignment.job_id, row_counts=(20, 50))
             )
+
+    def _discard_uploads(self) -> None:
+        for end in self._ends.values():
+            end.discard_messages(UPLOAD_BYTES)
 
     def _connect_replica(self, replica_id: int, host: WorkerHost | None) -> None:
         if replica_id not in self._cluster.processes:

@@ -1,7 +1,12 @@
 import pytest
 
 from fedauc.transport.link_rate import LinkRate
-from testing.deterministic.overload import ElectionError, run_overload_job
+from testing.deterministic.overload import (
+    UPLOAD_BYTES,
+    ElectionError,
+    LimitedSystem,
+    run_overload_job,
+)
 
 
 @pytest.mark.parametrize(("seed", "megabits_per_second"), [(0, 1000), (1, 100), (2, 10), (4, 1)])
@@ -32,3 +37,15 @@ def test_job_on_a_slow_link_keeps_its_leader_only_with_flow_control(monkeypatch)
             run_overload_job(seed, 2, round_count=1, raises_on_election=True)
     for controlled_seed in {2, seed}:
         assert run_overload_job(controlled_seed, 2, round_count=1).election_count == 0
+
+
+def test_new_epoch_does_not_wait_for_the_uploads_of_the_previous_one():
+    system = LimitedSystem(0, 50, 300)
+    system.start_job(5)
+    helper_id = system.wait_for_version(3)[-1].masking.helper
+    system.scheduler.run_for(0.5)
+    ends = [member._ends[system.leader.replica_id] for member in system.members]
+    initial_bytes = sum(end.sent_bytes for end in ends)
+    system.cluster.stop_replica(helper_id)
+    assert len(system.wait_for_version(4)[-1].updates) == 300
+    assert sum(end.sent_bytes for end in ends) - initial_bytes < 1.75 * 300 * UPLOAD_BYTES

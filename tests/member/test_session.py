@@ -111,3 +111,23 @@ def test_forked_model_is_refused(session, model):
     with pytest.raises(SessionError, match="contradicts"):
         session.handle_message(0, Reply(None, None, model))
     assert session.model == create_model(5)
+
+
+def test_uploads_are_withdrawn_only_when_their_epoch_has_ended(session, sent):
+    session.discard_uploads = lambda: sent.append("discard")
+
+    def list_effects(replica_id, message):
+        sent.clear()
+        session.handle_message(replica_id, message)
+        return [item if item == "discard" else type(item[1]) for item in sent]
+
+    session.handle_message(0, create_helper_key(1))
+    session.submit_update(session.get_task(), UPDATE)
+    sent.clear()
+    session.handle_disconnect(0)
+    assert not sent
+    assert list_effects(0, Leadership(1)) == [Subscribe]
+    assert list_effects(0, create_helper_key(1)) == [Update]
+    assert list_effects(0, create_helper_key(2)) == ["discard"]
+    session.submit_update(session.get_task(), UPDATE)
+    assert list_effects(2, Leadership(2)) == ["discard", Subscribe]

@@ -55,6 +55,27 @@ def test_messages_arrive_once_and_in_order(messages, is_member):
     assert received == sent
 
 
+@settings(max_examples=100, deadline=None, derandomize=True)
+@given(st.lists(st.tuples(st.booleans(), st.sampled_from(SIZES[1:]), st.floats(0, 0.2))))
+def test_discarding_a_message_loses_no_other(steps):
+    scheduler = Scheduler(0)
+    worker = Machine(scheduler, 1e6, 1).create_process(serves_members=True)
+    end = connect_endpoints(scheduler, Endpoint(member_name="bank"), worker, 0.05)
+    required, received = {}, []
+    for index, (is_discarded, size, pause_seconds) in enumerate(steps):
+        if is_discarded:
+            end.discard_messages(size)
+            required = {key: value for key, value in required.items() if value != size}
+        else:
+            end.send(size, partial(received.append, index))
+            required[index] = size
+        scheduler.run_for(pause_seconds)
+    scheduler.run_for(120)
+    assert received == sorted(set(received)) and required.keys() <= set(received)
+    assert end.flow.queued_bytes == 0
+    assert not worker.link.inbound.rate.activity.includes_honest_members()
+
+
 @pytest.mark.parametrize(
     "changes", [{}, {"model_bytes": 200_000}, {"worker_count": 1}, {"jitter_seconds": 0.04}]
 )

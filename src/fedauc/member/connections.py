@@ -19,6 +19,7 @@ from fedauc.protocol.member_messages import (
     decode_replica_message,
     encode_message,
     format_model_path,
+    is_upload_message,
 )
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Connection, Limits, maintain_connection
@@ -64,6 +65,10 @@ class ReplicaConnections:
     def is_sending(self, replica_id: int) -> bool:
         connection = self.routes.selected.get(replica_id)
         return connection is not None and connection.count_queued_bytes() > 0
+
+    def discard_uploads(self) -> None:
+        for connection in self.routes.selected.values():
+            connection.discard_messages(is_upload_message)
 
     def _dial_host(self, replica_id: int, host: WorkerHost | None) -> None:
         if dialer := self._host_dialers.pop(replica_id, None):

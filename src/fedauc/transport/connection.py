@@ -131,6 +131,10 @@ class Connection(asyncio.Protocol):
             self._longest_message_bytes = max(self._longest_message_bytes, len(data))
             self._flow.send_message(data)
 
+    def discard_messages(self, is_obsolete: Callable[[bytes], bool]) -> None:
+        """See `CreditFlow.discard_messages`."""
+        self._flow.discard_messages(is_obsolete)
+
     def count_queued_bytes(self) -> int:
         return self._flow.queued_bytes
 

@@ -40,7 +40,7 @@ class CreditError(FedaucError):
 class CreditReport(NamedTuple):
     """Byte counts are totals over the connection's metered messages."""
 
-    demand_bytes: int  # Sent or waiting.
+    demand_bytes: int  # Sent or waiting. It falls if waiting messages are discarded.
     credit_bytes: int
     received_bytes: int
     sampled_bytes: int  # The peer sends a report once it has received this many.
@@ -116,6 +116,19 @@ class CreditFlow:
         if self._demand_bytes > max(self._peer.credit_bytes, self._reported.demand_bytes):
             self.send_report()
 
+    def discard_messages(self, is_obsolete: Callable[[bytes], bool]) -> None:
+        """Withdraw the waiting messages that are obsolete, unless a part has been sent."""
+        messages, self._messages = self._messages, deque()
+        for index, message in enumerate(messages):
+            if (index == 0 and self._offset) or not is_obsolete(message):
+                self._messages.append(message)
+            else:
+                self.queued_bytes -= len(message)
+                self._demand_bytes -= len(message) if len(message) > UNMETERED_BYTES else 0
+        if len(self._messages) < len(messages):
+            self.send_report()
+            self._start_sending()
+
     def count_sent_bytes(self) -> int:
         """Return the bytes of metered messages, which leave only as the peer grants credit."""
         return self._sent_bytes
@@ -164,7 +177,7 @@ class CreditFlow:
             if self._account and report.demand_bytes > previous.demand_bytes:
                 byte_count = int(ADVANCE_MARGIN * (report.demand_bytes - previous.demand_bytes))
                 self._advance_bytes = link.exchange_advance_credit(self._advance_bytes, byte_count)
-                self._record_activity()
+            self._record_activity()
             link.inbound.add_transfer(self._inbound)
         # The answer to the first report gives the peer the transit time of an idle connection.
         needs_credit = self._reported.credit_bytes < min(report.demand_bytes, self._credit_bytes)

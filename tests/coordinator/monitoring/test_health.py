@@ -66,6 +66,14 @@ def test_stalled_job_prefers_a_superset_of_members_with_a_doubling_wait():
         assert run_intervals(replicas, ["abcdf", "abcde"]) == [False, False]
 
 
+def test_round_that_fills_the_link_is_not_stalled():
+    replicas, members = create_replicas(lambda bits: bits.bit_count() >= 4), ["abcd", "abcde"]
+    replicas[0]._is_link_slow = lambda: True
+    assert run_intervals(replicas, members, 3 * STALLED_INTERVALS) == [False, False]
+    replicas[0]._is_link_slow = lambda: False
+    assert run_intervals(replicas, members, 2 * STALLED_INTERVALS) == [True, False]
+
+
 def test_members_of_a_worker_without_a_roster_count_at_a_peer():
     """A restarted replica has no roster until a leader recovers it."""
 

@@ -11,6 +11,7 @@ need cannot cause a handover, and the peer can never be unreachable by the same 
 A connected member may send no update, so a quorum of connections can fail to commit. A replica is
 therefore also unreachable if some job has long had no version, and a peer hears all of its members
 and more. Hostile members can provoke that during a long round, so each election doubles the wait.
+It pauses while members' transfers fill the link, because a handover would only repeat them.
 """
 
 from collections import deque
@@ -75,10 +76,11 @@ class Health:
         broadcast: Callable[[bytes], None],
         count_quorums: Callable[[int], int],
         get_member_indexes: Callable[[], Mapping[str, int]] = dict,
+        is_link_slow: Callable[[], bool] = lambda: False,
     ) -> None:
         """`count_quorums` takes a bit set of members, and counts the running jobs with a quorum."""
         self._broadcast, self._count_quorums = broadcast, count_quorums
-        self._get_member_indexes = get_member_indexes
+        self._get_member_indexes, self._is_link_slow = get_member_indexes, is_link_slow
         self._reports: dict[int, _Report] = {}
         self._heard_history = deque([-1], SILENT_INTERVALS)  # This replica's bit sets.
         self._unreachable_intervals = 0
@@ -116,7 +118,7 @@ class Health:
             report.age_intervals += 1
             if report.age_intervals > REPORT_LIFETIME_INTERVALS:
                 del self._reports[peer_id]
-        self._idle_intervals += 1
+        self._idle_intervals += not self._is_link_slow()
         if own_bits is None:
             return
         self._broadcast(own_bits.encode_bits())

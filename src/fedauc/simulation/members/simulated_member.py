@@ -135,6 +135,7 @@ class SimulatedMember(Member):
             self.config, self._send_and_record, context.recorder
         )
         self.session.is_sending = self.replicas.is_sending
+        self.session.discard_uploads = self.replicas.discard_uploads
         self.promotion_follower = RecordedFollower(
             self.name, ModelFile(self.config.directory), context.recorder
         )
