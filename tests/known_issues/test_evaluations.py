@@ -14,7 +14,6 @@ from fedauc.evaluation.figures import compute_figures
 from fedauc.evaluation.layout import MAX_SEGMENT_COUNT, EvaluationSettings, create_layout
 from fedauc.evaluation.refinement import MAX_AUC_ERROR
 from fedauc.member.trained_rows import UnknownRowsError
-from fedauc.rounds.leader.evaluation_submission import _list_trained_job_ids
 from testing.count_sums import create_rows, sum_counts
 from tests.evaluation.sequences import (
     METRICS,
@@ -25,7 +24,7 @@ from tests.evaluation.sequences import (
     draw_clustered_rows,
     evaluate_rows,
 )
-from tests.member.evaluating_bank import EvaluatingBank, JobHistory, create_model, draw_day
+from tests.member.evaluating_bank import EvaluatingBank, create_model, draw_day
 
 
 def expect_failure(reason):
@@ -132,11 +131,3 @@ def test_new_file_counts_after_a_missed_job_has_dropped_a_column(tmp_path):
     bank.write_file("b.parquet", day := draw_day(generator).drop_columns("country"))
     model = create_model(tmp_path, None, ignore=("country",))
     assert sum(bank.count_rows(model, [2, 1], 1)) == len(day)
-
-
-@expect_failure("the leader knows only each member's newest update")
-def test_member_needs_no_note_of_a_job_that_it_missed():
-    history = JobHistory(2)
-    job = history.add_job(0, [0, 1], [0])
-    history.add_job(0, [0, 1], [0, 1])
-    assert _list_trained_job_ids(history, history, [job]) == [job.job_id, 0]

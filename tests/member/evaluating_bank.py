@@ -113,6 +113,7 @@ class JobHistory:
 
     def __init__(self, member_count):
         self.roster, self.jobs, self.accepted = [None] * member_count, [], {}
+        self.missed_job_ids = {}
 
     def add_job(self, parent_version, member_indexes, trained_indexes):
         start = 2 * len(self.jobs)
@@ -127,6 +128,8 @@ class JobHistory:
         self.jobs.append(job)
         update = SimpleNamespace(job_id=job.job_id, base_version=start + 1)
         self.accepted |= dict.fromkeys(trained_indexes, update)
+        for index in set(member_indexes).difference(trained_indexes):
+            self.missed_job_ids.setdefault(index, []).append(job.job_id)
         return job
 
     def read_description(self, job):

@@ -123,11 +123,17 @@ def _list_trained_job_ids(
 ) -> list[int]:
     """Return for each member the newest job of `ancestry` in which it may have trained, or 0.
 
-    Only each member's newest update is known. It may have trained in any earlier job that had it.
+    A member may have trained in each job that had it, up to that of its newest update, unless the
+    job is among its `missed_job_ids`.
     """
     job_ids, pending = [0] * len(state.roster), dict(state.accepted)
     for job in ancestry:
-        indexes = [i for i, update in pending.items() if update.base_version >= job.start_version]
+        indexes = [
+            index
+            for index, update in pending.items()
+            if update.base_version >= job.start_version
+            and job.job_id not in state.missed_job_ids.get(index, ())
+        ]
         if not indexes:
             continue
         description = reader.read_description(job)

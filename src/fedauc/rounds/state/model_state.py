@@ -46,6 +46,7 @@ from fedauc.rounds.state.spilled_list import SpilledList, create_spilled_field
 # At most this many other entries lie between a version and the mark or job start before it. They
 # can be another model's table, and reading gigabytes of that would stall the event loop.
 MAX_SKIPPED_ENTRY_COUNT = 8
+MAX_MISSED_JOB_COUNT = 32  # Per member.
 
 
 def add_accepted_updates(
@@ -105,6 +106,8 @@ class ModelState(msgspec.Struct):
     accepted: dict[int, UpdateRecord] = {}  # Each member's newest accepted update.
     previously_accepted: dict[int, UpdateRecord] = {}  # The one before. It too may lack a receipt.
     evaluated: dict[int, UpdateRecord] = {}  # Each member's newest in an evaluation.
+    # By member index: the newest jobs that have versions, but none with an update of that member.
+    missed_job_ids: dict[int, list[int]] = {}
 
     promoted_version: int = 0  # 0 until a version is promoted.
     promotion_index: int = 0  # The log index of the newest promotion.
@@ -414,6 +417,14 @@ class ModelState(msgspec.Struct):
             and update.row_counts[0] >= LARGE_HOLDER_ROW_COUNT
         }
         self._update_job(large_holders=large_holders, **changes)
+        if job.last_version > job.start_version:
+            self._record_missed_job(job.job_id)
+
+    def _record_missed_job(self, job_id: int) -> None:
+        for index in self.list_active_members().values():
+            if index not in self.accepted or self.accepted[index].job_id != job_id:
+                job_ids = [*self.missed_job_ids.get(index, ()), job_id]
+                self.missed_job_ids[index] = job_ids[-MAX_MISSED_JOB_COUNT:]
 
     def _update_job(self, **changes: object) -> None:
         self.jobs[-1] = replace(self.jobs[-1], last_index=self.applied_index, **changes)
