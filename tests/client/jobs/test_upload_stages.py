@@ -1,7 +1,8 @@
 """The result of a submission does not depend on the timing of its threads."""
 
 import asyncio
-import threading
+import time
+from itertools import takewhile
 
 import msgspec
 import pytest
@@ -12,8 +13,6 @@ from fedauc.client.jobs import upload as job_upload
 from fedauc.client.jobs.upload_window import UploadWindow
 from fedauc.protocol import operator_messages as api
 from tests.client.jobs.holdout_verdicts import create_models, create_table
-
-TIMEOUT_SECONDS = 60
 
 
 @pytest.fixture
@@ -33,24 +32,29 @@ def submit_job(tmp_path):
     return lambda requests: asyncio.run(run_upload(requests))
 
 
-@pytest.mark.parametrize("first_stage", ["extend_report_filter", "score_baseline"])
-def test_error_of_the_chunks_has_priority_over_an_earlier_one(submit_job, monkeypatch, first_stage):
-    def fail_first(*_):
-        has_failed.set()
-        raise FedaucError(first_stage)
+def test_error_of_the_chunks_has_priority_over_that_of_the_scoring(submit_job, monkeypatch):
+    def fail_scoring(*_):
+        raise FedaucError("scoring")
 
-    def fail_last(*arguments):
+    def fail_chunks(*arguments):
         create_request(*arguments)
-        assert has_failed.wait(TIMEOUT_SECONDS)
-        threading.Event().wait(0.1)  # The event loop receives the first error meanwhile.
+        time.sleep(0.2)  # A concurrent scoring would fail meanwhile.
         raise FedaucError("chunks")
 
-    has_failed, create_request, requests = threading.Event(), job_upload.create_request, []
-    monkeypatch.setattr(job_upload, first_stage, fail_first)
-    monkeypatch.setattr(job_upload, "create_request", fail_last)
+    create_request, requests = job_upload.create_request, []
+    monkeypatch.setattr(job_upload, "score_baseline", fail_scoring)
+    monkeypatch.setattr(job_upload, "create_request", fail_chunks)
     with pytest.raises(FedaucError, match="chunks"):
         submit_job(requests)
     assert api.SubmitJob not in map(type, requests)
+
+
+def test_leader_and_members_start_before_the_report_rows_are_sent(submit_job):
+    submit_job(requests := [])
+    types = list(dict.fromkeys(map(type, requests)))
+    assert types[-4:] == [api.PutChunk, api.PrepareJob, api.AnnounceJob, api.SubmitJob]
+    earlier_types = list(takewhile(lambda item: item is not api.AnnounceJob, map(type, requests)))
+    assert earlier_types.count(api.PutChunk) == len(requests[-1].list_reference_digests())
 
 
 def test_request_does_not_depend_on_the_count_of_scoring_threads(submit_job, monkeypatch):

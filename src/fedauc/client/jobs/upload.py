@@ -1,13 +1,13 @@
-"""One submission of a job, as a pipeline. Each stage starts as soon as its input exists:
+"""One submission of a job. Each stage starts work elsewhere, which overlaps the later stages:
 
-    spec and split     -> reference chunks, and the report filter
-    each chunk         -> its upload, unless the leader has it
-    reference chunks   -> the leader computes the initial snapshot
-    report filter      -> members read their files
-    both of those      -> the promoted model scores the report rows
+    read, fit and split
+    reference chunks      -> their upload; the leader computes the initial snapshot
+    report filter         -> members read their files
+    report chunks         -> their upload, unless the leader has them
+    the baselines' scores -> their upload
 
-The scoring waits because it would delay the leader and the members through the GIL. If several
-stages fail, the error is that of the first in this order: chunks, report filter, scoring.
+The stages run in sequence, so the first error does not depend on timing. Concurrent stages would
+only share the GIL. See journal/decisions/submission-critical-path.md.
 
 Only the final `SubmitJob` creates the job. Its answer names the chunks that a new leader lacks.
 `StageJob` takes its place if the job is to start later.
@@ -60,7 +60,6 @@ class JobUpload:
         self._attempt_id = uuid.uuid4().hex
         self._enrollment, self._tasks = enrollment, list[asyncio.Future[Any]]([enrollment])
         self._has_ended = False
-        self._has_reference, self._has_filter = asyncio.Event(), asyncio.Event()
         self._chunks: dict[bytes, bytes] = {}  # By digest.
         self._stored_digests: set[bytes] = set()
         self._feature_spec: FeatureSpec  # With the complete report filter, which no chunk needs.
@@ -97,11 +96,7 @@ class JobUpload:
             await asyncio.gather(*self._tasks, return_exceptions=True)
 
     async def _prepare_request(self, request_id: str) -> api.SubmitJob:
-        spec, loop = self._spec, asyncio.get_running_loop()
-        on_chunk, on_reference = (
-            partial(loop.call_soon_threadsafe, self._start_task, function)
-            for function in (self._store_chunk, self._request_snapshot)
-        )
+        spec = self._spec
         self._tasks.append(summary_task := asyncio.ensure_future(self._fetch_summary()))
         file_versions = await asyncio.to_thread(read_file_versions, spec)
         directory_times = await asyncio.to_thread(read_directory_times, spec)
@@ -110,19 +105,12 @@ class JobUpload:
         )
         fraud_ceiling = summary.fraud_ceiling if (summary := await summary_task) else 0
         holdout = await asyncio.to_thread(adapt_job_table, spec, holdout, parent, fraud_ceiling)
-        resolved = resolve_model(spec, parent, holdout.spec, fraud_ceiling)
-        arguments = spec, request_id, holdout, parent, fraud_ceiling, on_chunk, on_reference
-        self._tasks += (
-            request_task := asyncio.ensure_future(asyncio.to_thread(create_request, *arguments)),
-            filter_task := asyncio.ensure_future(self._complete_feature_spec(resolved, holdout)),
-            baseline_task := asyncio.ensure_future(self._score_baseline(holdout)),
-            chain_task := asyncio.ensure_future(
-                self._score_chain_baseline(summary, parent, holdout)
-            ),
-        )
-        request = await request_task
-        await filter_task
-        scored, chain_baseline = await baseline_task, await chain_task
+        chain_task = asyncio.ensure_future(self._fetch_chain_model(summary, parent))
+        self._tasks.append(chain_task)
+        arguments = asyncio.get_running_loop(), request_id, holdout, parent, fraud_ceiling
+        request = await asyncio.to_thread(self._encode_table, *arguments)
+        scored = await self._score_baseline(holdout)
+        chain_baseline = await self._score_chain_baseline(await chain_task, holdout)
         # The table digests come from a second read of the files.
         if changes := file_versions ^ await asyncio.to_thread(read_file_versions, spec):
             raise _create_change_error(max(changes)[0])
@@ -160,11 +148,32 @@ class JobUpload:
         if not self._has_ended:  # A thread may outlive a failed submission.
             self._tasks.append(asyncio.ensure_future(function(*arguments)))
 
-    async def _complete_feature_spec(self, spec: JobSpec, holdout: SplitHoldout) -> None:
-        holdout = await asyncio.to_thread(extend_report_filter, holdout)
-        self._feature_spec = holdout.spec
-        self._start_task(self._announce_job, spec)
-        self._has_filter.set()
+    def _encode_table(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        request_id: str,
+        holdout: SplitHoldout,
+        parent: TrainedModel | None,
+        fraud_ceiling: int,
+    ) -> api.SubmitJob:
+        """Runs in a thread, and starts each upload and message in `loop`."""
+        spec, start_task = self._spec, partial(loop.call_soon_threadsafe, self._start_task)
+        # A filter of IDs needs no encoding, and the snapshot of a warm start takes no steps.
+        is_filter_first = bool(spec.id_column or parent)
+
+        def announce_job() -> None:
+            self._feature_spec = extend_report_filter(holdout).spec
+            start_task(self._announce_job, resolve_model(spec, parent, holdout.spec, fraud_ceiling))
+
+        def handle_reference(request: api.SubmitJob) -> None:
+            start_task(self._request_snapshot, request)
+            if not is_filter_first:
+                announce_job()
+
+        if is_filter_first:
+            announce_job()
+        callbacks = partial(start_task, self._store_chunk), handle_reference
+        return create_request(spec, request_id, holdout, parent, fraud_ceiling, *callbacks)
 
     async def _announce_job(self, spec: JobSpec) -> None:
         feature_spec = msgspec.structs.replace(self._feature_spec, split=None)
@@ -172,17 +181,11 @@ class JobUpload:
         await self._call_leader(request, NoneType)
 
     async def _request_snapshot(self, request: api.SubmitJob) -> None:
-        self._has_reference.set()
         await self._call_leader(api.PrepareJob(request), NoneType)
-
-    async def _wait_for_scoring(self) -> None:
-        await self._has_reference.wait()
-        await self._has_filter.wait()
 
     async def _score_baseline(self, holdout: SplitHoldout) -> ScoredBaseline | None:
         if self._promoted is None:
             return None
-        await self._wait_for_scoring()
         scored = await asyncio.to_thread(score_baseline, self._spec, self._promoted, holdout)
         if self._spec.promote:
             refuse_inverted_labels(str(self._spec.holdout), scored.findings)
@@ -190,18 +193,22 @@ class JobUpload:
             self._start_task(self._store_chunk, digest, data)
         return scored
 
-    async def _score_chain_baseline(
-        self, summary: api.ModelSummary | None, parent: TrainedModel | None, holdout: SplitHoldout
-    ) -> api.ChainBaseline | None:
+    async def _fetch_chain_model(
+        self, summary: api.ModelSummary | None, parent: TrainedModel | None
+    ) -> TrainedModel | None:
+        """Return the baseline of the chain of warm starts that this job continues."""
         if not (summary and parent and parent.version == summary.promoted_version):
             return None
         if summary.chain_baseline_version is None:
             return None
         request = api.GetModel(summary.chain_baseline_version, summary.name)
-        model = TrainedModel(
-            **msgspec.structs.asdict(await self._call_leader(request, StoredModel))
-        )
-        await self._wait_for_scoring()
+        return TrainedModel(**msgspec.structs.asdict(await self._call_leader(request, StoredModel)))
+
+    async def _score_chain_baseline(
+        self, model: TrainedModel | None, holdout: SplitHoldout
+    ) -> api.ChainBaseline | None:
+        if model is None:
+            return None
         scored = await asyncio.to_thread(score_chain_baseline, self._spec, model, holdout)
         if scored is None:
             return None
