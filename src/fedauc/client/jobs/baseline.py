@@ -1,8 +1,7 @@
 """Scores a job's report rows with the promoted model, and checks the table against that model."""
 
-from collections.abc import Callable
+from collections.abc import Sequence
 from dataclasses import replace
-from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -16,11 +15,11 @@ from fedauc.client.jobs.holdout_checks import (
     list_column_findings,
     list_score_findings,
 )
+from fedauc.client.jobs.report_inputs import ReportInputs
 from fedauc.client.model_file import ModelFileError, TrainedModel
 from fedauc.client.scoring.scorer import Scorer
-from fedauc.data.encoding.rows import Holdout
 from fedauc.data.errors import DataError
-from fedauc.data.features.spec import FeatureSpec, normalize_column_name
+from fedauc.data.features.spec import normalize_column_name
 from fedauc.data.holdout.parts import SplitHoldout
 from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.splitting.row_hashes import Mask, compute_group_ids
@@ -30,13 +29,12 @@ from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, ChainBaseline
 from fedauc.rounds.state.records import compute_digest
-from fedauc.training.holdout.chunks import MAX_CHUNK_BYTES, Indexes
+from fedauc.training.holdout.chunks import MAX_CHUNK_BYTES
 from fedauc.training.holdout.parts import compute_report_mask
-from fedauc.trees.used_columns import list_used_columns
 
 BLOCK_ROW_COUNT = 1 << 14
 # Over all threads. The rules' loop and the network's products release the GIL.
-MAX_INPUT_BYTES, MAX_THREAD_COUNT = 1 << 28, 4
+MAX_INPUT_BYTES, MAX_THREAD_COUNT = 1 << 28, 8
 
 
 class ScoredBaseline(NamedTuple):
@@ -45,8 +43,13 @@ class ScoredBaseline(NamedTuple):
     findings: list[DataFinding]
 
 
-def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) -> ScoredBaseline:
-    """`holdout` must have been read with `model` as the promoted one."""
+def score_baseline(
+    spec: JobSpec, model: TrainedModel, holdout: SplitHoldout, report_chunks: Sequence[bytes] = ()
+) -> ScoredBaseline:
+    """`holdout` must have been read with `model` as the promoted one.
+
+    `report_chunks` only save time: see `ReportInputs`.
+    """
     findings: list[DataFinding] = []
     error = holdout.baseline_error
     is_report = compute_report_mask(holdout, spec.reference_fraction, bool(spec.reference))
@@ -54,7 +57,7 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) ->
     try:
         findings += list_column_findings(model, holdout, spec.features.ignore)
         holdout = _include_trained_rows(model, holdout, is_report)
-        scores = _score_report_rows(spec, model, holdout, is_report)
+        scores = _score_report_rows(spec, model, holdout, is_report, report_chunks)
         findings += list_score_findings(model, holdout, scores)
     except DataError as data_error:
         error = data_error.anonymous_summary  # The log must not hold a cell of the table.
@@ -78,14 +81,15 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) ->
 
 
 def score_chain_baseline(
-    spec: JobSpec, model: TrainedModel, holdout: SplitHoldout
+    spec: JobSpec, model: TrainedModel, holdout: SplitHoldout, report_chunks: Sequence[bytes] = ()
 ) -> tuple[ChainBaseline, dict[bytes, bytes]] | None:
     """Return None if the table no longer has the columns of `model`, which ends its chain."""
     if not set(model.feature_spec.column_names) <= set(holdout.batches[0].cells.column_names):
         return None
     is_report = compute_report_mask(holdout, spec.reference_fraction, bool(spec.reference))
     try:
-        scores = _score_report_rows(spec, model, replace(holdout, is_compared=None), is_report)
+        holdout = replace(holdout, is_compared=None)
+        scores = _score_report_rows(spec, model, holdout, is_report, report_chunks)
     except FedaucError:  # The promoted model has the same error, or a column has another type.
         return None
     digests, chunks = _create_chunks(np.concatenate(scores).tobytes())
@@ -130,7 +134,11 @@ def _list_report_groups(holdout: SplitHoldout, is_report: Mask) -> ClusterIds | 
 
 
 def _score_report_rows(
-    spec: JobSpec, model: TrainedModel, holdout: SplitHoldout, is_report: Mask
+    spec: JobSpec,
+    model: TrainedModel,
+    holdout: SplitHoldout,
+    is_report: Mask,
+    chunks: Sequence[bytes],
 ) -> ClassScores:
     """A row on which `model` may have trained gets NaN."""
     if normalize_column_name(model.label) != normalize_column_name(spec.label):
@@ -140,9 +148,14 @@ def _score_report_rows(
     if module not in (None, spec.model.module):
         raise ModelFileError(f"it runs the Python code {module!r}, which this job does not name")
     scorer = Scorer(model, [module] if module else [])
-    indexes, labels = np.flatnonzero(is_report), holdout.labels[is_report]
-    encode_rows = _create_row_encoder(model, holdout)
-    blocks = np.split(indexes, range(BLOCK_ROW_COUNT, len(indexes), BLOCK_ROW_COUNT))
+    inputs, labels = ReportInputs(model, holdout, is_report, chunks), holdout.labels[is_report]
+    starts = range(0, len(labels), BLOCK_ROW_COUNT)
+    blocks = (slice(start, start + BLOCK_ROW_COUNT) for start in starts)
+    encoded_blocks = ((block, inputs.encode_block(block)) for block in blocks)
+
+    def score_block(item: tuple[slice, FloatArray]) -> FloatArray:
+        return scorer.compute_scores(inputs.complete_block(*item))
+
     block_bytes = 4 * BLOCK_ROW_COUNT * model.feature_spec.input_width
     thread_count = int(np.clip(MAX_INPUT_BYTES // block_bytes, 1, MAX_THREAD_COUNT))
     thread_count = 1 if module else thread_count  # A module may not be thread-safe.
@@ -150,10 +163,7 @@ def _score_report_rows(
         threadpool_limits(1, "blas"),  # Idle BLAS threads would spin while rows are encoded.
         create_array_executor(thread_count) as executor,
     ):
-        # The encoder's calls are short, so more threads would only exchange the GIL.
-        tasks = submit_ahead(
-            executor, scorer.compute_scores, map(encode_rows, blocks), thread_count
-        )
+        tasks = submit_ahead(executor, score_block, encoded_blocks, thread_count)
         parts = [task.result() for _, task in tasks]
     scores = np.concatenate(parts, dtype=np.float32)
     if not np.isfinite(scores).all():
@@ -161,22 +171,3 @@ def _score_report_rows(
     if holdout.is_compared is not None:
         scores[~holdout.is_compared[is_report]] = np.nan
     return scores[labels], scores[~labels]
-
-
-def _create_row_encoder(model: TrainedModel, holdout: Holdout) -> Callable[[Indexes], FloatArray]:
-    """The inputs of the columns that the model does not use stay 0."""
-    spec = model.feature_spec
-    names = list_used_columns(model.model_settings, spec, model.weights, model.decode_rules())
-    names = names or spec.column_names
-    is_used = [feature.column in names for feature in spec.features]
-    used_spec = FeatureSpec(tuple(compress(spec.features, is_used)))
-    is_used_input = np.repeat(is_used, [feature.width for feature in spec.features])
-    batches = [batch.select_columns(names) for batch in holdout.batches]
-    table = replace(holdout, spec=used_spec, batches=batches)
-
-    def encode_rows(indexes: Indexes) -> FloatArray:
-        inputs = np.zeros((spec.input_width, len(indexes)), np.float32)
-        inputs[is_used_input] = table.encode_rows(indexes).T
-        return inputs.T
-
-    return encode_rows

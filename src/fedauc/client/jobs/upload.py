@@ -109,8 +109,10 @@ class JobUpload:
         self._tasks.append(chain_task)
         arguments = asyncio.get_running_loop(), request_id, holdout, parent, fraud_ceiling
         request = await asyncio.to_thread(self._encode_table, *arguments)
-        scored = await self._score_baseline(holdout)
-        chain_baseline = await self._score_chain_baseline(await chain_task, holdout)
+        digests = request.chunk_digests[len(request.list_reference_digests()) :]
+        report = holdout, [self._chunks[digest] for digest in digests]
+        scored = await self._score_baseline(*report)
+        chain_baseline = await self._score_chain_baseline(await chain_task, *report)
         # The table digests come from a second read of the files.
         if changes := file_versions ^ await asyncio.to_thread(read_file_versions, spec):
             raise _create_change_error(max(changes)[0])
@@ -172,7 +174,7 @@ class JobUpload:
 
         if is_filter_first:
             announce_job()
-        callbacks = partial(start_task, self._store_chunk), handle_reference
+        callbacks = partial(loop.call_soon_threadsafe, self._store_chunk), handle_reference
         return create_request(spec, request_id, holdout, parent, fraud_ceiling, *callbacks)
 
     async def _announce_job(self, spec: JobSpec) -> None:
@@ -183,14 +185,18 @@ class JobUpload:
     async def _request_snapshot(self, request: api.SubmitJob) -> None:
         await self._call_leader(api.PrepareJob(request), NoneType)
 
-    async def _score_baseline(self, holdout: SplitHoldout) -> ScoredBaseline | None:
+    async def _score_baseline(
+        self, holdout: SplitHoldout, report_chunks: list[bytes]
+    ) -> ScoredBaseline | None:
         if self._promoted is None:
             return None
-        scored = await asyncio.to_thread(score_baseline, self._spec, self._promoted, holdout)
+        scored = await asyncio.to_thread(
+            score_baseline, self._spec, self._promoted, holdout, report_chunks
+        )
         if self._spec.promote:
             refuse_inverted_labels(str(self._spec.holdout), scored.findings)
         for digest, data in scored.chunks.items():
-            self._start_task(self._store_chunk, digest, data)
+            self._store_chunk(digest, data)
         return scored
 
     async def _fetch_chain_model(
@@ -205,22 +211,24 @@ class JobUpload:
         return TrainedModel(**msgspec.structs.asdict(await self._call_leader(request, StoredModel)))
 
     async def _score_chain_baseline(
-        self, model: TrainedModel | None, holdout: SplitHoldout
+        self, model: TrainedModel | None, holdout: SplitHoldout, report_chunks: list[bytes]
     ) -> api.ChainBaseline | None:
         if model is None:
             return None
-        scored = await asyncio.to_thread(score_chain_baseline, self._spec, model, holdout)
+        scored = await asyncio.to_thread(
+            score_chain_baseline, self._spec, model, holdout, report_chunks
+        )
         if scored is None:
             return None
         chain_baseline, chunks = scored
         for digest, data in chunks.items():
-            self._start_task(self._store_chunk, digest, data)
+            self._store_chunk(digest, data)
         return chain_baseline
 
-    async def _store_chunk(self, digest: bytes, data: bytes) -> None:
+    def _store_chunk(self, digest: bytes, data: bytes) -> None:
         self._chunks[digest] = data
         if digest not in self._stored_digests:
-            await self._upload_chunk(data)
+            self._start_task(self._upload_chunk, data)
 
     async def _upload_chunk(self, data: bytes) -> None:
         async with self._window.reserve_bytes(len(data)):

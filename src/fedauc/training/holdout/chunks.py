@@ -68,6 +68,12 @@ def count_class_rows(chunk: bytes) -> tuple[int, int]:
     return positive_count, byte_count // (4 * input_width) - positive_count
 
 
+def decode_columns(chunk: bytes) -> FloatArray:
+    """Return [input_width, row_count], with the positive rows first."""
+    data = zstandard.decompress(chunk[_CHUNK_HEADER.size :])
+    return np.frombuffer(data, np.float32).reshape(_CHUNK_HEADER.unpack_from(chunk)[-1], -1)
+
+
 def decode_part(chunks: Iterable[bytes], part: Part, input_width: int) -> ClassRows:
     """Return the positive and the negative rows of those `chunks` that belong to `part`."""
     positive, negative = ([np.empty((0, input_width), np.float32)] for _ in range(2))
@@ -81,8 +87,7 @@ def decode_part(chunks: Iterable[bytes], part: Part, input_width: int) -> ClassR
                 f"expected format {FORMAT_VERSION} and {input_width} columns"
             )
         if chunk_part == part:
-            data = zstandard.decompress(chunk[_CHUNK_HEADER.size :])
-            rows = np.frombuffer(data, np.float32).reshape(input_width, -1).T.copy()
+            rows = decode_columns(chunk).T.copy()
             positive.append(rows[:positive_count])
             negative.append(rows[positive_count:])
     return np.concatenate(positive), np.concatenate(negative)
