@@ -1,5 +1,7 @@
 """Which columns become features, and with which categories."""
 
+from datetime import datetime, timedelta
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -9,6 +11,7 @@ from fedauc.client.prediction import predict_table
 from fedauc.data.errors import DataError
 from fedauc.data.features.inheritance import list_source_inputs, list_source_lookups
 from fedauc.data.features.spec import MAX_INPUT_WIDTH, FeatureSettings, NumericFeature
+from fedauc.data.fitting import inference
 from fedauc.data.holdout.reading import read_holdout
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import fit_holdout, get_feature, write_parquet
@@ -165,3 +168,17 @@ def test_padded_none_is_the_category_none(tmp_path):
     model = create_basis_model(fit_holdout(tmp_path, table).spec)
     padded, plain, missing = predict_table(model, pa.table({"method": ["None  ", "None", None]}))
     assert padded == pytest.approx(plain) != missing
+
+
+@pytest.mark.parametrize("name", ["booked", "note", "app_version"])
+@pytest.mark.parametrize("time_format", ["%Y-%m-%d %H:%M:%S", "%Y-%m-%dT%H:%M:%S.%fZ"])
+@pytest.mark.parametrize("other_text", ["", "unknown"])
+def test_shortcut_for_iso_times_changes_no_spec(
+    tmp_path, monkeypatch, name, time_format, other_text
+):
+    times = [datetime(2026, 3, 1) + timedelta(minutes=int(index)) for index in INDEXES % 500]
+    texts = [time.strftime(time_format) for time in times]
+    columns = {name: np.where(INDEXES % 3, other_text, texts), "amount": INDEXES / 7}
+    spec = fit_columns(tmp_path, **columns).spec
+    monkeypatch.setattr(inference, "_has_iso_times", lambda column: False)
+    assert spec == fit_columns(tmp_path, **columns).spec

@@ -11,6 +11,7 @@ from functools import cached_property
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedauc.data.batches.batch import Batch
@@ -64,6 +65,7 @@ _TIME_TEXT = re.compile(
     r"[-/. ]+(\d\d){1,2})([ T,:+Z_]|[ap]m|$)",
     re.IGNORECASE,
 )
+_ISO_TIME = rf"\d{{4}}-{_MONTH}-{_DAY}[ T][-+:.\d]*[\dZ]"  # Each such text matches `_TIME_TEXT`.
 
 # The values of a numeric column, or the row count of each category.
 ColumnValues = NDArray[np.floating] | Counter[str]
@@ -205,6 +207,8 @@ def infer_column(column: Column) -> ColumnValues:
     is_time = (
         len(present) and _TIME_NAME.search(name) and _is_date_range(present.min(), present.max())
     )
+    if text_count > len(present) and not name.endswith("version") and _has_iso_times(column):
+        raise UnusableColumnError("timestamp")  # `_infer_text_column` would count them first.
     if text_count:
         # A few bad cells in a numeric column are an error, not a reason to make it categorical.
         if len(present) > text_count and (not is_integer or len(np.unique(present)) > 128):
@@ -244,10 +248,22 @@ def _is_serial_number(values: NDArray[np.floating]) -> bool:
     return bool(np.mean(values[1:] > values[:-1]) >= 0.75) and len(np.unique(values)) == len(values)
 
 
-def _infer_identifier_column(column: Column) -> Counter[str]:
+def _has_many_spellings(column: Column) -> bool:
+    """Only the first batch counts."""
     spellings, indexes = column.batches[0].read_dictionary(column.name)
-    first_count = len(spellings.take(np.flatnonzero(np.bincount(indexes))).unique())
-    if first_count <= MAX_CATEGORIES:  # Counting a million values is slow.
+    return len(spellings.take(np.flatnonzero(np.bincount(indexes))).unique()) > MAX_CATEGORIES
+
+
+def _has_iso_times(column: Column) -> bool:
+    """Return whether the column has many values, and all match `_ISO_TIME` or are empty."""
+    dictionaries = (batch.read_dictionary(column.name)[0] for batch in column.batches)
+    return _has_many_spellings(column) and not any(
+        pc.match_substring_regex(texts, f"^({_ISO_TIME})?$").false_count for texts in dictionaries
+    )
+
+
+def _infer_identifier_column(column: Column) -> Counter[str]:
+    if not _has_many_spellings(column):  # Counting a million values is slow.
         counts = column.count_categories()
         if len(counts) <= min(MAX_CODE_COUNT, counts.total() / MIN_CATEGORY_ROWS):
             return counts
