@@ -201,8 +201,11 @@ def test_segment_that_would_leave_one_row_beside_an_earlier_one_is_withheld(clus
         desks[labels.argmax()] = 1 if index else 2
         table = table.drop_columns("desk").append_column("desk", pa.array(desks))
         pq.write_table(table, source / "day_1.parquet")
+    # Other tests evaluate version 4, which has the best weights of the first four versions.
+    weights = [cluster.client.get_model(version).weights for version in (2, 4)]
+    version = 3 if weights[0] == weights[1] else 2
     counts = [
-        evaluate(cluster.client, 2, by="desk", values=[value]).segments[value].fraud_row_count
+        evaluate(cluster.client, version, by="desk", values=[value]).segments[value].fraud_row_count
         for value in "01"
     ]
     assert counts[0] >= 32 and counts[1] is None
