@@ -159,7 +159,8 @@ class JobUpload:
         fraud_ceiling: int,
     ) -> api.SubmitJob:
         """Runs in a thread, and starts each upload and message in `loop`."""
-        spec, start_task = self._spec, partial(loop.call_soon_threadsafe, self._start_task)
+        call_soon: Callable[..., object] = loop.call_soon_threadsafe
+        spec, start_task = self._spec, partial(call_soon, self._start_task)
         # A filter of IDs needs no encoding, and the snapshot of a warm start takes no steps.
         is_filter_first = bool(spec.id_column or parent)
 
@@ -174,7 +175,7 @@ class JobUpload:
 
         if is_filter_first:
             announce_job()
-        callbacks = partial(loop.call_soon_threadsafe, self._store_chunk), handle_reference
+        callbacks = partial(call_soon, self._store_chunk), handle_reference
         return create_request(spec, request_id, holdout, parent, fraud_ceiling, *callbacks)
 
     async def _announce_job(self, spec: JobSpec) -> None:
