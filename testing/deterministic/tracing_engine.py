@@ -86,7 +86,8 @@ class _Trainer:
         if set(reference_results) != {self._weights}:
             raise ViolationError(f"version {self._version} got another version's reference")
         values = generator.standard_normal((_VECTOR_COUNT, _PARAMETER_COUNT), np.float32)
-        return SimpleNamespace(vectors=quantize_vectors(values, _VECTOR_COUNT, generator))
+        vectors = quantize_vectors(values, _VECTOR_COUNT, generator)
+        return SimpleNamespace(vectors=vectors, weight_factors=np.ones(2, np.int64))
 
     def plan_sum(
         self,

@@ -128,8 +128,9 @@ class TrainingDriver:
             self._planned = trainer.plan_sum(prepared, *arguments)
             return self._planned
 
-        snapshot = self._snapshot
-        return SumRequest(prepared.vectors, snapshot.gradient_norms, plan_sum, snapshot.fold_index)
+        snapshot, is_due = self._snapshot, prepared.weight_factors > 0
+        norms, fold_index = snapshot.gradient_norms, snapshot.fold_index
+        return SumRequest(prepared.vectors, norms, plan_sum, fold_index, is_due)
 
     def apply_sum(self, opened: OpenedSum, timer: PhaseTimer) -> Steps[Snapshot]:
         environment, trainer = self._environment, self._trainer

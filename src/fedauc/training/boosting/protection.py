@@ -25,9 +25,11 @@ from fedauc.training.boosting.vectors import (
 from fedauc.training.contract.boosting_broadcast import BoostingBroadcast
 from fedauc.training.contract.histogram_noise import HistogramNoise, count_useful_rows, create_noise
 from fedauc.training.contract.interface import TrainingPlan
+from fedauc.training.contract.rotation import IGNORABLE_FIELDS
 from fedauc.training.holdout.chunks import ClassRows
 from fedauc.training.leader.participation import Participation
 from fedauc.training.leader.planner import MAX_SCORE_QUANTILES, MAX_SUM_NORM_RATIO
+from fedauc.training.leader.rotation_planner import BOOSTING_POLICY
 from fedauc.training.leader.sum_planner import PlannedSum, PlannerState, SumPlanner, SumRules
 from fedauc.training.member.shared_scores import hide_scores
 from fedauc.trees.request import RoundRequest, decode_request, encode_request
@@ -46,6 +48,7 @@ class BoostingProblem(NamedTuple):
 class PreparedHistograms(NamedTuple):
     problem: BoostingProblem
     vectors: Vectors
+    weight_factors: NDArray[np.int64]
 
     @property
     def rules(self) -> SumRules:
@@ -57,6 +60,8 @@ class PreparedHistograms(NamedTuple):
             noise.compute_unit_deviations() if noise else np.zeros(2),
             self.problem.request.tables,
             (True, True),
+            broadcast.round_index,
+            broadcast.rotation,
         )
 
 
@@ -74,7 +79,8 @@ def convert_planner_state(
     """Return the stage's first state, from the network stage's last state and `findings`."""
     removed_shares = Participation(plan.row_ceilings, state.participation).get_removed_shares()
     data = create_boosting_state(state.screening, removed_shares, findings)
-    return msgspec.structs.replace(state, screening=data, imputing_members=[])
+    rotation = msgspec.structs.replace(state.rotation, ceiling_limits=None)
+    return msgspec.structs.replace(state, screening=data, imputing_members=[], rotation=rotation)
 
 
 class BoostingPlanner(SumPlanner[PreparedHistograms]):
@@ -87,7 +93,7 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
     ) -> None:
         """`row_limits` has each member's `MemberPlan.row_limits`."""
         plan = msgspec.structs.replace(plan, optional_inputs=())  # No rule reads them.
-        super().__init__(plan, step_rows, np.zeros(0, np.bool_), state)
+        super().__init__(plan, step_rows, np.zeros(0, np.bool_), state, BOOSTING_POLICY)
         self._row_limits, self._step_row_counts = row_limits, np.array(list(map(len, step_rows)))
 
     def count_sampled_rows(self) -> NDArray[np.float64]:
@@ -129,9 +135,14 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         return member_rows / totals, (float(fraud_count), float(legitimate_count))
 
     def create_broadcast(
-        self, round_index: int, request: RoundRequest, step_rows: Sequence[ScoredRows]
+        self,
+        round_index: int,
+        request: RoundRequest,
+        step_rows: Sequence[ScoredRows],
+        is_waiting_round: bool,
     ) -> BoostingBroadcast:
         fraud_total, legitimate_total = self.participation.compute_class_totals().tolist()
+        rotation = self.rotation.create_rotation(self.participation, not is_waiting_round)
         noise = create_noise(
             self._settings.sum_noise,
             request,
@@ -146,6 +157,8 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
             _compute_max_scores(step_rows),
             noise,
             encode_request(request),
+            rotation,
+            IGNORABLE_FIELDS if rotation else (),
         )
 
     def prepare_round(
@@ -157,7 +170,12 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         support_error = estimate_support_error(request, problem.step_rows)
         summary = StepSummary([], support_error, masses, request.fold_index is not None)
         self.screening.record_step_means(step_means, summary)
-        return PreparedHistograms(problem, quantize_vectors(values, RANDOM_VECTOR_COUNT, generator))
+        vectors, broadcast = (
+            quantize_vectors(values, RANDOM_VECTOR_COUNT, generator),
+            problem.broadcast,
+        )
+        factors = self.rotation.compute_weight_factors(broadcast.rotation, broadcast.round_index)
+        return PreparedHistograms(problem, vectors, factors)
 
     def compute_class_means(
         self, planned: PlannedSum[PreparedHistograms], aggregate: Aggregate

@@ -134,6 +134,10 @@ class PreparedVectors(Protocol):
     @property
     def vectors(self) -> Vectors: ...
 
+    @property
+    def weight_factors(self) -> NDArray[np.int64]:
+        """[member_count, 2]. A member may omit a term whose factor is 0; see rotation.py."""
+
 
 class ScreeningPlan(Protocol):
     @property

@@ -223,17 +223,21 @@ class Learner:
         segment: Segment,
         is_sweep: bool,
         is_deferred: bool,
+        skipped_members: list[int],
     ) -> RoundOutcome:
         """Adopt `state` unless validation rejects it. It is None if the round took no step.
 
         `segment` has the round's scores, and must not be in the pool yet. With `is_sweep`, earlier
         versions lack the columns that were not tested yet, so the job must not publish them.
         `is_deferred` means that a sum stayed closed for a cause that the next round removes.
+        `skipped_members` reported in this round or the previous one, but had no term that was due.
         """
         validator, is_rejected = self._validator, False
         previous = next(reversed(self.tables.pool.segments.values()), segment)
         if self.schedule.is_waiting_round(round_index):
-            self._slow_members = add_slow_members(self._slow_members, previous, segment)
+            self._slow_members = add_slow_members(
+                self._slow_members, previous, segment, skipped_members
+            )
         has_slow_members = bool(self._slow_members)
         if state:
             version = self._start_version + round_index + 1
@@ -272,7 +276,8 @@ class Learner:
             bool(validator and validator.state.selected_weights)
             or is_fit_improving(self._slow_members, previous, segment)
         )
-        missing_count = self._member_count - len(np.unique(segment.groups["member_index"]))
+        present_members = np.union1d(segment.groups["member_index"], skipped_members)
+        missing_count = self._member_count - len(present_members)
         self.schedule.state.has_missing_members = (
             missing_count > NEGLIGIBLE_SHARE * self._member_count
         )

@@ -125,6 +125,11 @@ class Participation:
         """Return whether each member lost nearly all weight in one of its most recent rounds."""
         return np.asarray(self._members["suspect_round_count"][member_indexes] > 0)
 
+    def list_present_rows(self) -> NDArray[np.float64]:
+        """Return each member's class weights under its newest multiplier, or 0 if it is absent."""
+        multipliers = (1 - self._members["removed_share"]) * self._members["is_present"]
+        return np.asarray(multipliers[:, None] * self.class_weights)
+
     def count_accepted_rows(self, is_present_only: bool = False) -> NDArray[np.float64]:
         """Return the class totals under each member's newest screening multiplier."""
         multipliers = 1 - self._members["removed_share"]

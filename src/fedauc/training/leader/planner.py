@@ -8,6 +8,7 @@ compute_class_gradients   the screened sum -> `ClassGradients`
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedauc.algorithms.lookup import LookupModel
 from fedauc.algorithms.model import BLOCK_ROW_COUNT, FloatArray, Model
@@ -15,12 +16,14 @@ from fedauc.algorithms.objectives import PAIR_OBJECTIVES
 from fedauc.algorithms.scores import GRID
 from fedauc.masking.codec import MIN_GRADIENT_NORM, Aggregate
 from fedauc.masking.quantization import Vectors, quantize_vectors
+from fedauc.masking.required_noise import NOISELESS_ROW_COUNT, SumRows, measure_sum_rows
 from fedauc.screening.interface import RANDOM_VECTOR_COUNT, PullVector
 from fedauc.training.contract.broadcast import Broadcast
 from fedauc.training.contract.interface import TrainingPlan
 from fedauc.training.contract.sum_noise import RoundLoss, create_sum_noise
 from fedauc.training.leader.problem import RoundProblem
 from fedauc.training.leader.reference import CoordinatorRows, ReferenceGradients
+from fedauc.training.leader.rotation_planner import NETWORK_POLICY
 from fedauc.training.leader.sum_planner import PlannedSum, PlannerState, SumPlanner, SumRules
 from fedauc.training.member.local import compute_class_gradient
 
@@ -34,6 +37,7 @@ class PreparedRound(NamedTuple):
     problem: RoundProblem
     reference: ReferenceGradients | None
     vectors: Vectors  # See `LeaderScreening.create_vectors`.
+    weight_factors: NDArray[np.int64]
 
     @property
     def rules(self) -> SumRules:
@@ -45,6 +49,8 @@ class PreparedRound(NamedTuple):
             noise.compute_unit_deviations() if noise else np.zeros(2),
             np.array([broadcast.compute_class_table(index) for index in range(2)]),
             tuple(map(bool, noise.classes if noise else ())),
+            broadcast.round_index,
+            broadcast.rotation,
         )
 
 
@@ -64,10 +70,10 @@ class RoundPlanner(SumPlanner[PreparedRound]):
         self._rows = rows
         self._constant_inputs = np.flatnonzero(np.ptp(rows.unlabelled, axis=0) == 0)
         is_uncovered = np.isin(full_model.input_indexes, self._constant_inputs)
-        super().__init__(plan, rows.step, is_uncovered, state)
+        super().__init__(plan, rows.step, is_uncovered, state, NETWORK_POLICY)
 
     def add_row_protection(
-        self, broadcast: Broadcast, model: Model, histograms: FloatArray
+        self, broadcast: Broadcast, model: Model, histograms: FloatArray, is_waiting_round: bool
     ) -> Broadcast:
         """Return `broadcast` with the limits on scores and batches, and the noise of small sums."""
         settings, rows, weights = self._settings, self._rows, broadcast.weights
@@ -93,6 +99,7 @@ class RoundPlanner(SumPlanner[PreparedRound]):
         deviations = broadcast.noise.input_deviations.copy()
         deviations[self._constant_inputs] = 0
         noise = broadcast.noise._replace(input_deviations=deviations)
+        may_rotate = self._find_rotatable_classes(broadcast, sum_rows) & (not is_waiting_round)
         return broadcast._replace(
             noise=noise,
             max_fraud_score=float(max_scores[0]),
@@ -100,6 +107,7 @@ class RoundPlanner(SumPlanner[PreparedRound]):
             sum_noise=sum_noise,
             batch_limits=self.compute_batch_limits(),
             imputation=self.imputation.create_imputation(),
+            rotation=self.rotation.create_rotation(self.participation, may_rotate),
         )
 
     def prepare_round(
@@ -124,7 +132,9 @@ class RoundPlanner(SumPlanner[PreparedRound]):
             reference.member_gradients if reference else None,
         )
         vectors = quantize_vectors(values, RANDOM_VECTOR_COUNT, generator)
-        return PreparedRound(problem, reference, vectors)
+        broadcast = problem.broadcast
+        factors = self.rotation.compute_weight_factors(broadcast.rotation, broadcast.round_index)
+        return PreparedRound(problem, reference, vectors, factors)
 
     def estimate_gradient_norms(self, model: Model, broadcast: Broadcast) -> tuple[float, float]:
         """Return the scale of the first round. Later rounds use the previous aggregate's."""
@@ -148,6 +158,20 @@ class RoundPlanner(SumPlanner[PreparedRound]):
         values = self.screening.limit_aggregate(aggregate, noise, opened.rounding_variance)
         values = values + row_count / (row_count + member_rows) * (own_gradients - values)
         return ClassGradients(values, aggregate - own_gradients, planned.has_same_members, noise)
+
+    def _find_rotatable_classes(self, broadcast: Broadcast, sum_rows: SumRows) -> NDArray[np.bool_]:
+        """Return whether each class's rows stay as well hidden with rotated terms.
+
+        Their larger batches need enough rows, or those would be heavier than the others. And the
+        sum must need no noise, even without them.
+        """
+        totals, strength = broadcast.class_totals, self._settings.sum_noise
+        round_rows = np.array(self._settings.compute_round_rows(totals[0]))
+        rows = self.participation.list_present_rows() * ~self.rotation.find_small_terms()
+        sizes = self._compute_batch_sizes(rows, totals)
+        row_counts = measure_sum_rows(sizes, sizes, sizes, rows).row_counts
+        is_large = np.minimum(row_counts, sum_rows.row_counts) >= strength * NOISELESS_ROW_COUNT
+        return np.asarray(is_large & (NETWORK_POLICY.weight_factor * round_rows <= totals))
 
     def _draw_sum_noise(
         self, planned: PlannedSum[PreparedRound], aggregate: Aggregate

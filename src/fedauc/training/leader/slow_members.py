@@ -11,10 +11,12 @@ from fedauc.algorithms.scores import compute_pair_error
 MIN_SLOW_AUC_GAIN = 0.015  # Per round. A step gains about 0.01 on any rows that are new to it.
 
 
-def add_slow_members(member_indexes: list[int], previous: Segment, newest: Segment) -> list[int]:
+def add_slow_members(
+    member_indexes: list[int], previous: Segment, newest: Segment, skipped_members: list[int]
+) -> list[int]:
     """Return `member_indexes` with the members of a waiting round that the round before lacked."""
     added = np.setdiff1d(newest.groups["member_index"], previous.groups["member_index"])
-    return sorted({*member_indexes, *added.tolist()})
+    return sorted({*added.tolist()}.difference(skipped_members).union(member_indexes))
 
 
 def is_fit_improving(member_indexes: list[int], previous: Segment, newest: Segment) -> bool:

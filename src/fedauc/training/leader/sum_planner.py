@@ -25,9 +25,12 @@ from fedauc.screening.interface import MULTIPLIER_DENOMINATOR, Decision, RoundUp
 from fedauc.screening.leader import LeaderScreening
 from fedauc.training.contract.imputation import ImputationPlanner
 from fedauc.training.contract.interface import OpenedSum, Snapshot, TrainingError, TrainingPlan
+from fedauc.training.contract.payload import MAX_DECLARED_ROW_COUNT
+from fedauc.training.contract.rotation import Rotation
 from fedauc.training.holdout.chunks import ClassRows
 from fedauc.training.leader.expected_rows import MIN_ESTIMATED_ROW_SHARE, SumHistory
 from fedauc.training.leader.participation import Participation
+from fedauc.training.leader.rotation_planner import RotationPlanner, RotationPolicy, RotationState
 from fedauc.training.member.batches import (
     compute_batch_sizes,
     compute_sampling_rate,
@@ -47,6 +50,7 @@ class PlannerState(msgspec.Struct):
     has_batch_limits: tuple[bool, bool] = (False, False)  # By class.
     late_members: list[int] = []  # Absent from the newest sum that one member dominated.
     imputing_members: list[int] = []  # See imputation.py.
+    rotation: RotationState = msgspec.field(default_factory=RotationState)
 
 
 class SumRules(NamedTuple):
@@ -57,11 +61,16 @@ class SumRules(NamedTuple):
     unit_deviations: NDArray[np.float64]  # See `add_noise_terms`.
     tables: FloatArray  # The loss coefficients that the members applied.
     is_clipped: tuple[bool, ...]  # See `RoundUpdates`.
+    round_index: int
+    rotation: Rotation | None
 
 
 class PreparedSum(Protocol):
     @property
     def vectors(self) -> Vectors: ...
+
+    @property
+    def weight_factors(self) -> NDArray[np.int64]: ...
 
     @property
     def rules(self) -> SumRules: ...
@@ -77,6 +86,7 @@ class PlannedSum(NamedTuple, Generic[Prepared]):
     has_same_members: bool  # As the previous round.
     lacks_members: bool  # A class stays closed because members are absent.
     has_suspect_scores: NDArray[np.bool_]  # By update.
+    is_skipped: NDArray[np.bool_]  # By update: it has rows, but none of its terms is due.
 
 
 class ScreenedSum(NamedTuple):
@@ -86,6 +96,7 @@ class ScreenedSum(NamedTuple):
     has_both_classes: bool
     is_deferred: bool  # A class stayed closed for a cause that the next round removes.
     suspects: list[int]  # The members that this round made suspects.
+    skipped_members: list[int]
 
     def record_outcome(self, snapshot: Snapshot) -> Snapshot:
         """Return `snapshot` with the fields that describe this sum."""
@@ -97,6 +108,7 @@ class ScreenedSum(NamedTuple):
             findings=self.decision.findings,
             multipliers=multipliers.astype(np.uint8).tobytes(),
             suspects=self.suspects,
+            skipped_members=self.skipped_members,
             has_uncovered_majority=self.decision.has_uncovered_majority,
         )
 
@@ -108,6 +120,7 @@ class SumPlanner(ABC, Generic[Prepared]):
         step_rows: ClassRows | None,
         is_uncovered: NDArray[np.bool_],
         state: PlannerState,
+        rotation_policy: RotationPolicy,
     ) -> None:
         """See `LeaderScreening` for `is_uncovered`."""
         self._settings, self._step_rows = plan.settings, step_rows
@@ -117,6 +130,9 @@ class SumPlanner(ABC, Generic[Prepared]):
         self._has_batch_limits = np.array(state.has_batch_limits)
         self._late_members = state.late_members
         self.imputation = ImputationPlanner(plan.optional_inputs, step_rows, state.imputing_members)
+        self.rotation = RotationPlanner(
+            rotation_policy, plan.row_ceilings, plan.settings.min_sum_rows, state.rotation
+        )
         self._estimated_rows = self._estimate_sum_rows(plan)
         self.screening = LeaderScreening(
             self._settings.screening, len(plan.row_ceilings), is_uncovered, state.screening
@@ -130,6 +146,7 @@ class SumPlanner(ABC, Generic[Prepared]):
             tuple(self._has_batch_limits.tolist()),
             self._late_members,
             self.imputation.member_indexes,
+            self.rotation.create_state(),
         )
 
     def needs_late_members(self) -> bool:
@@ -171,6 +188,7 @@ class SumPlanner(ABC, Generic[Prepared]):
         class_weights = self.participation.class_weights[member_indexes]
         self._require_enough_rows(summaries, rules.batch_limits)
         deviations = rules.unit_deviations
+        factors = prepared.weight_factors[member_indexes]
         requested_sizes = self._compute_batch_sizes(class_weights, rules.class_totals)
         for index in np.flatnonzero(deviations):
             class_weights[:, index] = limit_short_batches(
@@ -193,11 +211,19 @@ class SumPlanner(ABC, Generic[Prepared]):
             self._settings.min_sum_rows,
             is_suspect=is_suspect,
             is_closed=is_dominated | is_closed,
+            weight_factors=factors,
         )
-        plan = add_noise_terms(plan, summaries.row_counts, deviations, self._settings.sum_noise)
+        # A rotated term stands for more rows, so that a later sum of all terms gets enough noise.
+        held_row_counts = summaries.row_counts.clip(max=MAX_DECLARED_ROW_COUNT // factors.clip(1))
+        plan = add_noise_terms(
+            plan, held_row_counts * factors, deviations, self._settings.sum_noise
+        )
+        has_rows = summaries.row_counts > 0
+        is_skipped = np.asarray(has_rows.any(axis=1) & ~(has_rows * factors).any(axis=1))
+        class_totals = (class_weights * factors).sum(axis=0, where=plan.base_weights > 0)
         updates = RoundUpdates(
             member_indexes,
-            plan.compute_shares() * class_weights.sum(axis=0, where=plan.base_weights > 0),
+            plan.compute_shares() * class_totals,
             summaries.score_counts,
             summaries.score_codes,
             plan.compute_group_totals(plan.row_counts).astype(np.int64),
@@ -205,6 +231,7 @@ class SumPlanner(ABC, Generic[Prepared]):
             rules.tables,
             is_degraded=not has_screener,
             is_clipped=rules.is_clipped,
+            is_skipped=is_skipped,
         )
         scales = np.array(prepared.vectors.scales)[:, None]
         vectors = np.divide(prepared.vectors.get_matrix(), scales, dtype=np.float32)
@@ -214,7 +241,7 @@ class SumPlanner(ABC, Generic[Prepared]):
         has_suspect_scores = self.screening.find_score_suspects(updates, is_unmasked)
         lacks_members = is_closed or bool(is_dominated.any())
         return PlannedSum(
-            prepared, plan, request, has_same_members, lacks_members, has_suspect_scores
+            prepared, plan, request, has_same_members, lacks_members, has_suspect_scores, is_skipped
         )
 
     def screen_sum(
@@ -222,7 +249,18 @@ class SumPlanner(ABC, Generic[Prepared]):
     ) -> ScreenedSum:
         aggregate, summaries, reply = opened
         decision = self.screening.create_decision(reply)
-        self.participation.record_multipliers(summaries.member_indexes, decision.multipliers)
+        member_indexes, is_skipped = summaries.member_indexes, planned.is_skipped
+        self.participation.record_multipliers(
+            member_indexes[~is_skipped], decision.multipliers[~is_skipped]
+        )
+        rules = planned.prepared.rules
+        self.rotation.record_round(
+            rules.rotation,
+            rules.round_index,
+            member_indexes,
+            summaries.follows_rotation & ~self.screening.find_implicated(member_indexes),
+            self.participation.compute_class_totals(),
+        )
         decision = self.imputation.record_decision(summaries.member_indexes, decision)
         levels = planned.plan.compute_levels(decision.multipliers, self._settings.min_sum_rows)
         unscreened_rows = planned.plan.measure_rows(np.full_like(levels, FULL_LEVEL))
@@ -256,7 +294,11 @@ class SumPlanner(ABC, Generic[Prepared]):
         has_both_classes = bool(aggregate.coefficients.any(axis=0).all())
         if is_deferred and not has_both_classes:
             self.screening.record_closed_sum()
-        return ScreenedSum(decision, aggregate, segment, has_both_classes, is_deferred, suspects)
+        skipped_members = member_indexes[is_skipped].tolist()
+        self.rotation.record_skipped_members(skipped_members)
+        return ScreenedSum(
+            decision, aggregate, segment, has_both_classes, is_deferred, suspects, skipped_members
+        )
 
     def count_effective_rows(self) -> NDArray[np.float64]:
         """Return each class's accepted rows or, if its sum is noisy, the part that a sum has.

@@ -205,7 +205,12 @@ class RoundTrainer:
             compute_cost_ratio(schedule.state.length_ratio, self._count_rare_rows(), participation)
         )
         outcome = self._learner.validate_step(
-            self._round_index, step.state, screened.segment, is_sweep, screened.is_deferred
+            self._round_index,
+            step.state,
+            screened.segment,
+            is_sweep,
+            screened.is_deferred,
+            self._planner.rotation.recently_skipped_members,
         )
         self._version += 1
         self._working_set = self._select_working_set()
@@ -274,7 +279,7 @@ class RoundTrainer:
             terms=working_set.terms,
         )
         return self._planner.add_row_protection(
-            broadcast, working_set.model, learner.tables.histograms
+            broadcast, working_set.model, learner.tables.histograms, self._is_waiting_round()
         )
 
     def _encode_snapshot(self, weights: bytes, gradient_norms: tuple[float, float]) -> Snapshot:
