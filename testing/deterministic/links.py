@@ -72,10 +72,10 @@ class FlowEnd:
             self._write_slice,
         )
 
-    def send(self, byte_count: int, deliver: Callable[[], object]) -> None:
+    def send(self, byte_count: int, deliver: Callable[[], object], is_urgent: bool = False) -> None:
         """Call `deliver` when a message of this length has arrived."""
         self._deliveries.append((data := bytes(byte_count), deliver))
-        self.flow.send_message(data)
+        self.flow.send_message(data, is_urgent)
 
     def discard_messages(self, byte_count: int) -> None:
         """Withdraw the messages of this length that have not started."""

@@ -307,3 +307,15 @@ def test_peer_that_never_acknowledges_leaves_a_bounded_number_of_samples():
         sample_counts.append(len(end.flow._samples))
     assert end.sent_bytes == 3000 * MIN_SLICE_BYTES
     assert sample_counts[1] == sample_counts[0]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_urgent_members_receive_a_broadcast_first(seed):
+    traffic, times = RoundTraffic(SETTINGS, seed), {}
+    run_rounds(traffic, 2)
+    scheduler, start_time = traffic.scheduler, traffic.scheduler.now
+    for index, end in enumerate(traffic.connections):
+        end.send(100_000, lambda key=index: times.setdefault(key, scheduler.now), index % 20 == 0)
+    scheduler.run_for(5)
+    last_urgent_time = max(times[index] for index in range(0, len(times), 20))
+    assert last_urgent_time - start_time < 0.45 * (max(times.values()) - start_time)

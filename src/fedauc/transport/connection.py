@@ -125,11 +125,12 @@ class Connection(asyncio.Protocol):
         """Whether bytes have recently failed to arrive, in either direction."""
         return self._silent_intervals >= STALL_INTERVAL_COUNT or self._is_peer_stalled
 
-    def send(self, data: bytes) -> None:
+    def send(self, data: bytes, is_urgent: bool = False) -> None:
+        """With `is_urgent`, this connection precedes the others that wait for the link."""
         if self._check_writable():
             self._silent_intervals, self._idle_intervals = max(self._silent_intervals, 0), 0
             self._longest_message_bytes = max(self._longest_message_bytes, len(data))
-            self._flow.send_message(data)
+            self._flow.send_message(data, is_urgent)
 
     def discard_messages(self, is_obsolete: Callable[[bytes], bool]) -> None:
         """See `CreditFlow.discard_messages`."""

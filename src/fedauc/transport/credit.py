@@ -27,6 +27,7 @@ UNMETERED_BYTES = 1024
 UNLIMITED_BYTES = (1 << 64) - 1
 PACKET_OVERHEAD_BYTES = 80
 ADVANCE_MARGIN = 1.125  # A member's next message may be this much longer than its last.
+URGENT_QUEUE_SHARE = 0.1  # Only urgent transfers enter this front part of a link's queue.
 MAX_CLOCK_DRIFT = 1e-4
 MAX_ROUND_TRIP_SECONDS = 1.0
 MAX_PENDING_SAMPLE_COUNT = 1024  # Further ones are merged, as a peer may never acknowledge.
@@ -80,7 +81,8 @@ class CreditFlow:
         self._samples: deque[tuple[int, int]] = deque()  # Unacknowledged: end, represented bytes.
         # Members connect site by site. In that order, a broadcast would end with the farthest site.
         position = connection_id % 1024 / 1024 if self._account else 1.0
-        self._outbound = Transfer(self._count_sendable_bytes, self._send_bytes, position)
+        self._position = URGENT_QUEUE_SHARE + (1 - URGENT_QUEUE_SHARE) * position
+        self._outbound = Transfer(self._count_sendable_bytes, self._send_bytes)
 
         self._credit_bytes = 0 if link else UNLIMITED_BYTES
         self._received_bytes = self._advance_bytes = self._message_bytes = 0
@@ -103,7 +105,8 @@ class CreditFlow:
         if self._link:
             self._advance_bytes = self._link.exchange_advance_credit(self._advance_bytes, 0)
 
-    def send_message(self, message: bytes) -> None:
+    def send_message(self, message: bytes, is_urgent: bool = False) -> None:
+        self._outbound.position = 0.0 if is_urgent else self._position
         if len(message) > UNMETERED_BYTES:
             self._demand_bytes += len(message)
         elif not (self._messages or self._is_member_link_slow()):

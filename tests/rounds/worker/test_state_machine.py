@@ -233,3 +233,11 @@ def test_job_finishes_with_a_member_that_sends_extreme_values(objective, member_
         assert system.get_status().job.reason == ""
     assert system.get_status().job.state == "finished"
     assert {receipt.status for receipt in sender.receipts} == {"accepted"}
+
+
+def test_only_members_far_above_the_mean_rows_of_a_class_are_large():
+    system = System([(2000, 200), (50, 8000), (100, 400)] + [(50, 200)] * 21)
+    system.start_job()
+    is_large = system.workers[0].is_large_member, system.workers[1].is_large_member
+    indexes = [item.index for item in system.members if is_large[item.index % 2](item.link)]
+    assert indexes == [0, 1]

@@ -9,7 +9,6 @@ import logging
 import os
 import socket
 import time
-from functools import lru_cache
 
 import msgspec
 
@@ -18,6 +17,7 @@ from fedauc.coordinator.monitoring.contact_messages import Contact, DeliverRenew
 from fedauc.coordinator.monitoring.health import RECENT_INTERVALS, MemberBits, pack_bits
 from fedauc.coordinator.workers.channel import Channel
 from fedauc.coordinator.workers.child_failures import report_exception
+from fedauc.coordinator.workers.shared_encoding import encode_replica_message
 from fedauc.coordinator.workers.worker_tasks import WorkerTasks
 from fedauc.deployment.config import ReplicaConfig, ServerConfig
 from fedauc.errors import describe_error
@@ -32,7 +32,6 @@ from fedauc.protocol.member_messages import (
     encode_message,
     parse_model_path,
 )
-from fedauc.protocol.promoted_model import PromotedModel
 from fedauc.replication.contract.generation import INITIAL_DIGEST, Generation
 from fedauc.rounds.messages.worker_messages import CoordinatorMessage, SetRoster, WorkerMessage
 from fedauc.rounds.worker.member_link import MemberLink, ProtocolError
@@ -47,7 +46,6 @@ from fedauc.transport.protocol_headers import read_release
 logger = logging.getLogger(__name__)
 
 FLUSH_DELAY_SECONDS = 0.012
-MAX_SHARED_PROMOTION_COUNT = 4
 REVOKED_SERVER_REASON = "the certificate of this server is revoked"
 # The state machine limits messages per model. This rate bounds pings and repeated subscriptions.
 MEMBER_LIMITS = Limits(
@@ -57,8 +55,6 @@ MEMBER_LIMITS = Limits(
 )
 
 _decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage | DeliverRenewals).decode
-# The queues of all members share one copy, which slow links hold for long.
-_encode_promotion = lru_cache(MAX_SHARED_PROMOTION_COUNT)(encode_message)
 
 
 class WorkerHeartbeat(msgspec.Struct, tag=True, frozen=True, array_like=True):
@@ -148,10 +144,8 @@ class Worker:
             raise RefusedError(REVOKED_SERVER_REASON)
 
         def send_message(message: ReplicaMessage) -> None:
-            if isinstance(message, PromotedModel) and message.data:
-                connection.send(_encode_promotion(message))
-            else:
-                connection.send(encode_message(message))
+            for data in encode_replica_message(message):
+                connection.send(data, self._state_machine.is_large_member(link))
 
         link = MemberLink(
             identity, send_message, connection.close, parse_model_path(connection.path)

@@ -4,6 +4,7 @@ On the leader, `Subscriptions` answers the members and a `Shard` holds their sha
 a `HelperShard` holds the other shares. On every replica, a `HoldoutShard` holds held-out rows.
 """
 
+import operator
 from collections.abc import Callable, Iterator
 from functools import partial
 
@@ -37,6 +38,7 @@ from fedauc.rounds.worker.subscriptions import Subscriptions
 from fedauc.training.contract.interface import Engine
 
 FLUSH_BATCH_SIZE = 8
+LARGE_MEMBER_FACTOR = 8  # A large member has this many times the mean rows of a class.
 
 # Runs the function after the named model's earlier ones, and sends its result, if any.
 StartTask = Callable[[str, Callable[[], WorkerMessage | None]], None]
@@ -56,6 +58,7 @@ class ModelWorker:
             send(replace(message, model_name=name))
 
         self.member_indexes: dict[str, int] = {}
+        self.large_names: set[str] = set()  # Of the newest job that was announced or started.
         self.helper_shard = HelperShard(send_for_model, draw_secret)
         self._engine, self._send, self._read_ids = engine, send_for_model, read_ids
         self.job_id = 0
@@ -81,6 +84,8 @@ class ModelWorker:
 
     def handle_coordinator_message(self, message: CoordinatorMessage) -> None:
         subscriptions = self.subscriptions
+        if isinstance(message, JobAnnouncement):
+            self.large_names = _select_large_members(message)
         match message:
             case Publish():
                 subscriptions.publish_state(message)
@@ -141,3 +146,14 @@ class ModelWorker:
 
     def _create_subscriptions(self) -> Subscriptions:
         return Subscriptions(self._engine, self._send, lambda: self._shard, self._read_ids)
+
+
+def _select_large_members(job: JobAnnouncement) -> set[str]:
+    limits = [
+        LARGE_MEMBER_FACTOR * total / max(len(job.members), 1) for total in job.plan.ceiling_totals
+    ]
+    return {
+        name
+        for name, index in job.members.items()
+        if any(map(operator.gt, job.plan.row_ceilings[index] or (), limits))
+    }

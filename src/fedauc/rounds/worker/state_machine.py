@@ -128,6 +128,10 @@ class WorkerStateMachine:
                     if isinstance(message, SetHelperSecrets):
                         self._send_leadership(link)
 
+    def is_large_member(self, link: MemberLink) -> bool:
+        """Such a member reads and computes longest, so it should receive each broadcast first."""
+        return link.has_joined and link.name in self.get_model(link.model_name).large_names
+
     def is_flush_due(self) -> bool:
         """Return whether waiting for more updates would not make a flush cheaper per update."""
         models = [model for model in self.models.values() if model.has_unflushed_updates()]
