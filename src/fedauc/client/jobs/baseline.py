@@ -148,6 +148,8 @@ def _score_report_rows(
     if module not in (None, spec.model.module):
         raise ModelFileError(f"it runs the Python code {module!r}, which this job does not name")
     scorer = Scorer(model, [module] if module else [])
+    if model.ensemble:  # Loading the compiled loops holds the GIL, so it would stall the threads.
+        scorer.compute_scores(np.empty((0, model.feature_spec.input_width), np.float32))
     inputs, labels = ReportInputs(model, holdout, is_report, chunks), holdout.labels[is_report]
     starts = range(0, len(labels), BLOCK_ROW_COUNT)
     blocks = (slice(start, start + BLOCK_ROW_COUNT) for start in starts)

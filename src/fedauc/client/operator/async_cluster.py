@@ -317,11 +317,15 @@ class AsyncCluster:
         send_job: Callable[["JobUpload"], Awaitable[Result]],
     ) -> Result:
         """Start again if a version is promoted meanwhile, because the request depends on it."""
+
+        async def import_during(download: asyncio.Future[Any]) -> None:
+            await _import_modules(_UPLOAD_MODULE)
+            if promoted_version and not download.done():  # Only a model with rules needs it.
+                await _import_modules(_RULES_MODULE)
+
         while True:
-            models, _ = await asyncio.gather(
-                self._get_job_models(spec, promoted_version),
-                _import_modules(_UPLOAD_MODULE, *([_RULES_MODULE] if promoted_version else [])),
-            )
+            download = asyncio.ensure_future(self._get_job_models(spec, promoted_version))
+            models, _ = await asyncio.gather(download, import_during(download))
             from fedauc.client.jobs.upload import JobUpload
 
             try:
