@@ -45,11 +45,11 @@ def test_large_set_that_cancels_part_of_the_signal_loses_most_of_its_weight():
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="constant columns are an offset from the step rows"
 )
-def test_small_honest_member_with_constant_columns_keeps_half_of_its_weight():
+def test_small_honest_member_with_constant_columns_keeps_its_weight():
     consortium = create_rule_consortium([(0, 1800)] + [(750, 3000)] * 40)
     rows = consortium.members[0].negative
     rows[:, 1:], rows[:, 2] = 0, 1  # Input 2 marks input 1 as missing.
     settings = create_settings(rounds=36, boosting_rounds=30)
     results = run_rounds(consortium, settings, evaluation_interval=99)
     multipliers = [result.snapshot.multipliers[0] for result in results]
-    assert np.mean(multipliers[-15:]) >= 16 / 2
+    assert np.mean(multipliers[-30:]) >= 0.9 * 16

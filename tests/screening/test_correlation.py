@@ -3,7 +3,11 @@
 import numpy as np
 import pytest
 
-from fedauc.screening.correlation import CORRELATION_PARTS
+from fedauc.screening.correlation import (
+    CORRELATION_PARTS,
+    CorrelationInputs,
+    update_correlation_factors,
+)
 from fedauc.screening.findings import EVIDENCE_KEY
 from fedauc.screening.histograms import INHERITED_KEY, screen_histograms
 from fedauc.screening.interface import CELLS, LEAVES, MASS_INDEX
@@ -91,6 +95,33 @@ def test_net_offset_is_bounded_for_any_division_among_members(draw_offsets, part
         multipliers, (sent, summed) = screen_rounds(seed, draw_offsets, part, hostile_share)
         assert sent > STEP_DEVIATION > 2 * summed
         assert multipliers[:, HOSTILE_COUNT:].mean() > 0.98
+
+
+def draw_single_offsets(generator, round_index):
+    return 2 * np.eye(HOSTILE_COUNT)[:, :1] * generator.normal(size=VECTOR_COUNT)
+
+
+@pytest.mark.parametrize("part", [CELLS, LEAVES], ids=["cells", "leaves"])
+@pytest.mark.parametrize("seed", range(3))
+def test_lasting_offset_of_a_single_member_is_bounded(seed, part):
+    _, (sent, summed) = screen_rounds(seed, draw_single_offsets, part, hostile_share=0.5)
+    assert sent > STEP_DEVIATION > 2 * summed
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_only_members_with_a_negligible_total_effect_keep_their_weight_despite_evidence(seed):
+    generator, scales = np.random.default_rng(seed), np.geomspace(1e-3, 1, MEMBER_COUNT)
+    signs = np.resize([1, -1], MEMBER_COUNT)[:, None]
+    offsets = signs * scales[:, None] * generator.normal(size=VECTOR_COUNT)
+    products = np.zeros((MEMBER_COUNT, 2, VECTOR_COUNT))
+    products[:, 0], products[..., MASS_INDEX] = offsets, 1
+    step = StepSummary(generator.normal(size=(2, VECTOR_COUNT)).tolist(), STEP_DEVIATION)
+    weights, typical_norms = np.ones((MEMBER_COUNT, 2)), np.zeros((MEMBER_COUNT, 2, 3))
+    penalties = {key: np.full(MEMBER_COUNT, 64, np.uint8) for key in CORRELATION_PARTS}
+    inputs = CorrelationInputs(products, weights, typical_norms, step)
+    factors = update_correlation_factors(penalties, inputs, np.ones(MEMBER_COUNT))
+    effects = (offsets - offsets.mean(axis=0))[factors == 1][:, CELLS].std(axis=1) / MEMBER_COUNT
+    assert 0 < effects.sum() < STEP_DEVIATION / 10
 
 
 @pytest.mark.parametrize("drift", [0, 0.1])

@@ -1,7 +1,7 @@
 """Lowers the members that move a boosting sum away from the step rows, in its cells or its leaves.
 
 Invariant: a member loses weight while its mean z-score exceeds its part's `reference_z_score`.
-No credit, budget or confirmation restores that weight.
+Only contributions that are together below `SHARED_BUDGET` get that weight back.
 
 With each class divided by its mass, as the step divides it:
 
@@ -20,6 +20,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.screening.budget import select_restored
 from fedauc.screening.cohort import Vector
 from fedauc.screening.confirmation import CLASS_SIGNS
 from fedauc.screening.interface import CELLS, LEAVES, MASS_INDEX, MULTIPLIER_DENOMINATOR
@@ -52,6 +53,10 @@ THRESHOLD, MAX_EVIDENCE, EVIDENCE_UNIT = 5.0, 13.0, 1 / 8
 # The evidence falls by at most these per round, up to the threshold and above it. One honest round
 # would otherwise erase an attack, and so would any large update that has no weight.
 MAX_RECOVERIES = 1.0, 0.5
+# The leaves that find one member's fraud pattern give it high z-scores for some rounds, and a lower
+# weight makes those last. So the leaves' evidence against a single member changes at this rate.
+SINGLE_MEMBER_RATE = 1 / 4
+SHARED_BUDGET = 0.1  # Of the restored |b_i|, in standard errors of the step rows.
 MASS_ERROR_RATIO = 1 / 4  # Of a mass's privacy noise to the typical norm in the cells.
 MIN_MASS_SHARE = 1 / 4  # Of the absolute masses' total. Hostile terms can have negative masses.
 
@@ -79,7 +84,11 @@ def update_correlation_factors(
     is_pending = np.ones(len(multipliers), np.bool_)
     min_norms = np.full(len(CORRELATION_PARTS), np.inf)
     while True:
-        increments, norms = _compute_increments(inputs, factors * multipliers)
+        increments, norms, effects = _compute_increments(inputs, factors * multipliers)
+        if is_pending.all():
+            leaf_evidence = (previous + increments.clip(0))[:, -1]
+            is_single = _find_single_member(leaf_evidence, inputs.class_weights)
+        increments[is_single, -1] *= SINGLE_MEMBER_RATE
         # Without an honest member, G grows, and correlates with the members that it balanced.
         is_tested, min_norms = is_pending[:, None] & (norms < min_norms), norms.clip(max=min_norms)
         evidence[is_tested] = (previous + increments).clip(min_evidence, MAX_EVIDENCE)[is_tested]
@@ -90,7 +99,15 @@ def update_correlation_factors(
         factors[is_selected], is_pending[is_selected] = new_factors[is_selected], False
     for key, values in zip(CORRELATION_PARTS, evidence.T, strict=True):
         penalties[key][:] = np.rint(values / EVIDENCE_UNIT)
+    factors[select_restored((1 - factors) * multipliers * effects / SHARED_BUDGET)] = 1
     return factors
+
+
+def _find_single_member(evidence: Vector, class_weights: Vector) -> NDArray[np.bool_]:
+    """Mark the update with over half of the weight of those above `THRESHOLD / 2`, if any."""
+    shares = (class_weights / (class_weights.sum(axis=0) + TINY)).max(axis=1)
+    shares *= evidence > THRESHOLD / 2
+    return np.asarray(shares > shares.sum() / 2)
 
 
 def _compute_factors(evidence: Vector) -> Vector:
@@ -108,17 +125,18 @@ def _estimate_masses(inputs: CorrelationInputs) -> Vector:
     return np.asarray(step_masses + differences / (1 + noise_ratios**2))
 
 
-def _compute_increments(inputs: CorrelationInputs, multipliers: Vector) -> tuple[Vector, Vector]:
-    """Return the evidence as [update_count, part_count], and each part's |G|.
+def _compute_increments(inputs: CorrelationInputs, multipliers: Vector) -> tuple[Vector, ...]:
+    """Return the evidence as [update_count, part_count], each part's |G|, and each update's |b_i|.
 
-    |G| is infinite for a part that the round lacks, and for a sum without both classes.
+    |G| is infinite for a part that the round lacks, and for a sum without both classes. |b_i| is
+    that of the larger part, in standard errors of the step rows.
     """
     products, class_weights, typical_norms, step = inputs
     increments = np.zeros((len(products), len(CORRELATION_PARTS)))
     norms = np.full(len(CORRELATION_PARTS), np.inf)
     weights, masses = class_weights * multipliers[:, None], _estimate_masses(inputs)
     if not (weights * masses).any(axis=0).all():
-        return increments, norms
+        return increments, norms, np.full(len(products), 1 / TINY)
     totals = np.maximum(
         (weights * masses).sum(axis=0), MIN_MASS_SHARE * (weights * abs(masses)).sum(axis=0)
     )
@@ -127,6 +145,7 @@ def _compute_increments(inputs: CorrelationInputs, multipliers: Vector) -> tuple
     residuals = products - masses[..., None] * means
     contributions = np.einsum("uc,uck->uk", CLASS_SIGNS * shares, residuals)
     typical_scales = np.linalg.norm(shares[..., None] * typical_norms, axis=1)
+    effects = np.zeros(len(products))
     parts = [COUNTING_PART] if step.is_counting else CORRELATION_PARTS.values()
     for index, part in enumerate(parts):
         direction, values = discrepancy[part.vectors], contributions[:, part.vectors]
@@ -135,10 +154,11 @@ def _compute_increments(inputs: CorrelationInputs, multipliers: Vector) -> tuple
         norms[index], vector_count = np.linalg.norm(direction), len(direction)
         min_limit = part.min_limit_ratio * step.support_error / len(values)
         limits = (part.max_typical_ratio * typical_scales[:, index]).clip(min_limit)
-        scales = (np.linalg.norm(values, axis=1) / vector_count**0.5).clip(max=limits)
-        z_scores = values @ direction / (norms[index] * scales + TINY)
+        scales = np.linalg.norm(values, axis=1) / vector_count**0.5
+        effects = np.maximum(effects, scales / step.support_error)
+        z_scores = values @ direction / (norms[index] * scales.clip(max=limits) + TINY)
         # If a few coordinates or members make up the part, all correlations are large by chance.
         quartiles = np.quantile(z_scores[class_weights.any(axis=1)], (0.25, 0.75))
         z_scores /= max(np.ptp(quartiles) / part.quartile_range, 1)
         increments[:, index] = part.evidence_per_z_score * (z_scores - part.reference_z_score)
-    return increments, norms
+    return increments, norms, effects

@@ -165,9 +165,9 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         self, problem: BoostingProblem, generator: np.random.Generator
     ) -> PreparedHistograms:
         request, step_means = problem.request, problem.step_means
-        values = create_histogram_vectors(request, step_means, generator)
         masses = tuple(compute_class_masses(request, step_means).tolist())
         support_error = estimate_support_error(request, problem.step_rows)
+        values = create_histogram_vectors(request, step_means, support_error, generator)
         summary = StepSummary([], support_error, masses, request.fold_index is not None)
         self.screening.record_step_means(step_means, summary)
         vectors, broadcast = (
