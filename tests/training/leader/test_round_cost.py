@@ -3,14 +3,16 @@ import dataclasses
 import numpy as np
 import pytest
 
+from fedauc.algorithms.hyperparameters import LARGE_JOB
 from fedauc.algorithms.model import ModelSettings
 from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.leader.participation import Participation
 from fedauc.training.leader.round_cost import MAX_COST_RATIO, compute_cost_ratio
-from fedauc.training.leader.trainer import decode_trainer_state
+from fedauc.training.leader.trainer import RoundTrainer, decode_trainer_state
 from fedauc.trees.growth_rates import FRAUD_ROW_COUNTS
 from testing.boosted_jobs import create_rule_consortium, create_settings
+from testing.in_process import run_rounds
 
 MEMBER_COUNT, LONG_NETWORK = 100, ModelSettings(unit_count=512)
 
@@ -49,16 +51,29 @@ def get_length_ratio(consortium, **settings):
     return decode_trainer_state(snapshot.state).learner.schedule.length_ratio
 
 
-def test_only_automatic_rules_on_all_columns_replace_rounds_of_the_default_network():
+def test_only_automatic_rules_on_all_columns_replace_rounds_of_a_large_job(monkeypatch):
     consortium = create_rule_consortium()
+    assert get_length_ratio(consortium) == 1
+    monkeypatch.setattr("fedauc.training.engine.select_hyperparameters", lambda *_: LARGE_JOB)
     assert 1 < get_length_ratio(consortium) <= MAX_COST_RATIO
-    for settings in (
-        {"boosting_rounds": 0},
-        {"boosting_rounds": 200},
-        {"objective": "pairwise"},
-        {"model": ModelSettings(hidden_sizes=(256, 128))},
-    ):
+    for settings in {"boosting_rounds": 0}, {"boosting_rounds": 200}, {"objective": "pairwise"}:
         assert get_length_ratio(consortium, **settings) == 1
     features = tuple(NumericFeature(name, (0, 1), (0, 1)) for name in "abcdefgh")
     spec = FeatureSpec(features, optional_columns=("a",))
     assert get_length_ratio(dataclasses.replace(consortium, spec=spec)) == 1
+
+
+def count_network_rounds(fraud_row_count, monkeypatch, **options):
+    monkeypatch.setattr("fedauc.training.engine.select_hyperparameters", lambda *_: LARGE_JOB)
+    monkeypatch.setattr("fedauc.training.leader.round_cost.MAX_LENGTH", 1)
+    monkeypatch.setattr(RoundTrainer, "_count_rare_rows", lambda _: fraud_row_count)
+    consortium = create_rule_consortium([(200, 600)] * 4)
+    settings = create_settings(positive_batch_rows=800, negative_batch_rows=2400)
+    results = run_rounds(consortium, settings, evaluation_interval=1000, **options)
+    return next(result.version for result in results if result.increments)
+
+
+def test_job_with_many_fraud_rows_starts_its_rules_sooner(monkeypatch):
+    small, large = (count_network_rounds(count, monkeypatch) for count in FRAUD_ROW_COUNTS)
+    assert large <= small - 5
+    assert count_network_rounds(FRAUD_ROW_COUNTS[1], monkeypatch, slow_members={3}) >= large + 5

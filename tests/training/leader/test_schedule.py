@@ -69,13 +69,14 @@ def test_slow_descent_continues_only_if_members_are_missing(has_missing_members,
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_costlier_rounds_end_a_saturating_stage_sooner(seed):
+def test_costlier_rounds_end_a_saturating_descent_sooner(seed):
     gain, exponent = np.random.default_rng(seed).uniform((0.03, 0.5), (0.1, 1))
     counts = [
         count_phase_rounds(lambda phases: -gain * len(phases) ** -exponent, cost_ratio=ratio)
         for ratio in (1, 2, 4)
     ]
-    assert sum(counts[0]) > sum(counts[1]) > sum(counts[2])
+    assert counts[0][0] > counts[1][0] > counts[2][0]
+    assert sum(counts[0]) > sum(counts[2])
 
 
 def test_costly_rounds_continue_while_they_gain_and_until_min_rounds():

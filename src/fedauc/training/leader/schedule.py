@@ -132,10 +132,11 @@ class Schedule:
     def _is_phase_complete(self, round_count: int) -> bool:
         phase, cost_ratio = self.state.phase, self.state.cost_ratio
         window, max_gain = PLATEAUS[phase]
-        max_gain *= cost_ratio
         if phase is Phase.DESCENT:
             # It ends before its momentum overshoots: a short refinement cannot make up for that.
-            window, max_gain = round(window / cost_ratio), max_gain * cost_ratio
+            window, max_gain = round(window / cost_ratio), max_gain * cost_ratio**2
+        elif phase is Phase.WAITING:  # Refinement keeps its limit: the final recall follows it.
+            max_gain *= cost_ratio
         aucs = self.state.aucs[-2 * window :]
         if phase is Phase.DESCENT and self.state.has_missing_members:
             max_gain /= 2  # The same progress would take far longer in waiting rounds.
