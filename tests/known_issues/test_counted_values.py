@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from benchmarks.privacy.count_recovery import record_fraud_shares
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.trees.columns import compute_codes, count_codes, list_feature_inputs
+from tests.rounds.counting_job import ALL_MEMBERS, CountingJob
 from tests.training.regional_merchants import (
     SETTINGS,
     create_counting_consortium,
@@ -20,6 +21,24 @@ expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 @pytest.fixture(scope="module")
 def consortium(tmp_path_factory):
     return create_counting_consortium(tmp_path_factory.mktemp("regions"))
+
+
+def scale_update(update, factor):
+    update.gradients[:] *= factor
+    return update
+
+
+@expect_failure(reason="the log announces a count's members, but not their screening weights")
+def test_repeated_count_has_the_weights_of_the_lost_sum(consortium, monkeypatch):
+    job = CountingJob(consortium, monkeypatch)
+    job.run_round(ALL_MEMBERS, loses_version=True)
+    member = job.system.members[-1]
+    update = member.compute_update
+    monkeypatch.setattr(member, "compute_update", lambda: scale_update(update(), -30))
+    job.run_round(ALL_MEMBERS)
+    if job.coefficients[0][-1, 0] == 0:
+        pytest.fail("the member has no weight in the lost sum")
+    np.testing.assert_allclose(job.coefficients[-1], job.coefficients[0], rtol=0.01)
 
 
 @expect_failure(reason="each job has new noise, so it averages out")
