@@ -7,8 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.algorithms.scores import GRID
-from fedauc.data.encoding.rows import MemberRows
-from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
 from fedauc.training.boosting.protection import BoostingPlanner
 from fedauc.training.contract.interface import TrainingPlan
 from fedauc.training.leader.sum_planner import PlannerState
@@ -17,37 +15,12 @@ from fedauc.trees.missing_rows import StepMeans, record_biased_columns
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.splitting import OpenedSums
 from fedauc.trees.state import decode_state
-from testing.boosted_jobs import LOOKUP_INPUTS, create_settings
 from testing.boosting import RULE_FEATURES
-from testing.in_process import Consortium, run_rounds
+from testing.in_process import run_rounds
+from tests.trees.one_sided_bank import SELECTORS, SETTINGS, create_consortium
 from tests.trees.support import draw_shifted_classes
 
-NETWORK_ROUND_COUNT, DEPARTURE_VERSION, LAST_VERSION = 6, 11, 20
-SETTINGS = create_settings(rounds=NETWORK_ROUND_COUNT + 60, boosting_rounds=60)
-SELECTORS = {  # Each matches the bank's rows.
-    "missing value": lambda rows: rows[:, 2] == 1,
-    "interval": lambda rows: rows[:, 3] > 0.7,
-    "hashed values": lambda rows: rows[:, 7] > 50 * LOOKUP_INPUT_UNIT,
-}
-
-
-def create_consortium(class_index, selector):
-    """The last member is the bank."""
-    members, bank_classes = [], [[], []]
-    for seed in range(1, 5):
-        classes = draw_shifted_classes(seed, (10_000, 20_000))
-        is_moved = selector(rows := classes[class_index])
-        bank_classes[class_index].append(rows[is_moved])
-        bank_classes[1 - class_index].append(rows[:0])
-        classes[class_index] = rows[~is_moved]
-        members.append(classes)
-    members.append(list(map(np.concatenate, bank_classes)))
-    return Consortium(
-        [MemberRows(*classes, tuple(map(len, classes))) for classes in members],
-        np.concatenate(draw_shifted_classes(0, (6000, 12_000))),
-        np.arange(18_000) < 6000,
-        lookup_inputs=LOOKUP_INPUTS,
-    )
+DEPARTURE_VERSION, LAST_VERSION = 11, 20
 
 
 def measure_auc_loss(consortium, seed=0, **options):
