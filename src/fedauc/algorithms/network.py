@@ -11,13 +11,17 @@ well. See journal/decisions/gauss-newton.md.
 
 import copy
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cached_property
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import (
+    BLOCK_ROW_COUNT,
+    MIN_PARALLEL_PARAMETER_COUNT,
+    PARALLEL_BLOCK_PRODUCT_COUNT,
     Dropout,
     FloatArray,
     LayerJacobian,
@@ -25,9 +29,9 @@ from fedauc.algorithms.model import (
     ModelError,
     ModelSettings,
     ScoreFunction,
-    split_blocks,
     split_matrices,
 )
+from fedauc.algorithms.parallel import has_threads, map_in_parallel
 from fedauc.data.features.spec import FeatureSpec, compute_basis_count, get_continuous_feature
 
 # Stored models depend on the constants of this group.
@@ -147,8 +151,12 @@ class BasisNetwork(Model):
 
         def compute_scores(rows: FloatArray) -> FloatArray:
             scores = np.empty(len(rows), np.float32)
-            for output, block in zip(split_blocks(scores), split_blocks(rows), strict=True):
-                output[:] = network._sum_heads(network._run_layers(matrices, block, None)[2])[0]
+
+            def score_block(block: slice) -> None:
+                logits = network._run_layers(matrices, rows[block], None, _multiply_blocks)[2]
+                scores[block] = network._sum_heads(logits)[0]
+
+            map_in_parallel(score_block, network._list_score_blocks(len(rows)))
             return scores
 
         return compute_scores
@@ -179,6 +187,13 @@ class BasisNetwork(Model):
         logits[0] = 1
         return scores
 
+    def _list_score_blocks(self, row_count: int) -> list[slice]:
+        """Threads get several whole blocks at once. The last rows' block is the same for both."""
+        size = self.parallel_row_count if has_threads() else BLOCK_ROW_COUNT
+        end = row_count - row_count % BLOCK_ROW_COUNT
+        bounds = [*range(0, end, size), end, row_count]
+        return [slice(start, stop) for start, stop in pairwise(bounds) if start < stop]
+
     def _omit_unused_terms(self, weights: FloatArray) -> tuple["BasisNetwork", FloatArray]:
         terms, unit_count = self.find_used_terms(weights), self._unit_count
         if len(terms) == len(self.term_inputs):
@@ -204,6 +219,10 @@ class BasisNetwork(Model):
         }
         self.matrix_shapes = [(width + 1, unit_count), (unit_count + width + 1, output_count)]
         self.parameter_count = sum(math.prod(shape) for shape in self.matrix_shapes)
+        self.has_parallel_blocks = self.parameter_count >= MIN_PARALLEL_PARAMETER_COUNT
+        block_products = BLOCK_ROW_COUNT * max(self.parameter_count, MIN_PARALLEL_PARAMETER_COUNT)
+        block_count = max(PARALLEL_BLOCK_PRODUCT_COUNT // block_products, 1)
+        self.parallel_row_count = BLOCK_ROW_COUNT * block_count
 
     def _embed_rows(self, rows: FloatArray, embedding: FloatArray) -> None:
         # `take` first copies all columns of row-major rows. With `mode`, it has no output buffer.
@@ -225,18 +244,23 @@ class BasisNetwork(Model):
         cosines *= self._amplitudes
 
     def _run_layers(
-        self, matrices: list[FloatArray], rows: FloatArray, dropout_factors: FloatArray | None
+        self,
+        matrices: list[FloatArray],
+        rows: FloatArray,
+        dropout_factors: FloatArray | None,
+        multiply: Callable[..., FloatArray] = np.matmul,
     ) -> tuple[FloatArray, FloatArray, FloatArray]:
         """Return the output layer's input, the sigmoid gates and z."""
         hidden, output = matrices
         inputs = np.empty((len(output), len(rows)), output.dtype)
         units, embedding = inputs[: self._unit_count], inputs[self._unit_count :]
         self._embed_rows(rows, embedding)
-        np.matmul(hidden.T, embedding, out=units)
+        multiply(hidden.T, embedding, units)
         gates = apply_silu(units)
         if dropout_factors is not None:
             units *= dropout_factors
-        return inputs, gates, output.T @ inputs
+        logits = np.empty((self._output_count, len(rows)), output.dtype)
+        return inputs, gates, multiply(output.T, inputs, logits)
 
     def _sum_heads(self, logits: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Replace each head's z by exp(z - max(z)). Return the scores, and each head's sum."""
@@ -252,6 +276,14 @@ class BasisNetwork(Model):
         maxima += np.log(totals / self._head_sizes)
         maxima *= self._head_signs
         return np.add.reduce(terms), totals
+
+
+def _multiply_blocks(matrix: FloatArray, columns: FloatArray, output: FloatArray) -> FloatArray:
+    """The rounding of a product depends on its size, so each has at most `BLOCK_ROW_COUNT` rows."""
+    for start in range(0, columns.shape[1], BLOCK_ROW_COUNT):
+        block = slice(start, start + BLOCK_ROW_COUNT)
+        np.matmul(matrix, columns[:, block], out=output[:, block])
+    return output
 
 
 def apply_silu(units: FloatArray) -> FloatArray:

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
+from fedauc.algorithms.parallel import map_in_parallel
 from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
 from fedauc.trees.columns import BIN_COUNT, MISSING_BIN, NO_INPUT, Bins, Column, NumericColumn
 from fedauc.trees.kernels import compile_loop
@@ -44,10 +45,13 @@ class BinTable:
         bins = np.empty((len(rows), self._column_count), np.uint8)
         variants = np.zeros(len(rows), np.uint8) if folds is None else folds + np.uint8(1)
         tables = self._numeric, self._edges, self._categorical, self._bins
-        for start in range(0, len(rows), BLOCK_ROW_COUNT):
+
+        def write_block(start: int) -> None:
             block = slice(start, start + BLOCK_ROW_COUNT)
             inputs = np.array(rows[block], np.float32, order="C")  # Each layout would be compiled.
             _write_bins(bins[block], inputs, variants[block], *tables)
+
+        map_in_parallel(write_block, range(0, len(rows), BLOCK_ROW_COUNT))
         return bins
 
 

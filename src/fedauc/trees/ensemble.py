@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.algorithms.parallel import THREAD_COUNT, map_in_parallel
+from fedauc.algorithms.parallel import MAX_THREAD_COUNT, map_in_parallel
 from fedauc.trees.columns import Bins, Column
 from fedauc.trees.encoding import decode_value, encode_value
 from fedauc.trees.nodes import NO_NODES, Nodes, decode_nodes, join_nodes
@@ -24,8 +24,8 @@ if TYPE_CHECKING:
 
 FORMAT_VERSION = 1
 MAX_MAGNITUDE = 1000.0  # Of a value and of `network_weight`. It keeps every score finite.
-# Of a row and a rule: about 20 ms. A new epoch's leader applies all rules to its reference rows.
-MIN_PARALLEL_PAIR_COUNT = 1 << 25
+# Of a row and a rule: about 2 ms.
+MIN_PARALLEL_PAIR_COUNT = 1 << 22
 
 
 @dataclass(frozen=True, eq=False)
@@ -54,7 +54,7 @@ class Ensemble:
             if len(bins) * len(self.values) < MIN_PARALLEL_PAIR_COUNT:
                 kernels.add_rule_values(bins, *rules, scores)
             else:
-                size = -(-len(bins) // THREAD_COUNT)
+                size = -(-len(bins) // MAX_THREAD_COUNT)
                 map_in_parallel(
                     lambda rows: kernels.add_rule_values(bins[rows], *rules, scores[rows]),
                     [slice(start, start + size) for start in range(0, len(bins), size)],

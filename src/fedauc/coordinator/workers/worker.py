@@ -13,6 +13,7 @@ import time
 import msgspec
 
 from fedauc.algorithms.allowed_modules import restrict_modules
+from fedauc.algorithms.parallel import start_threads
 from fedauc.coordinator.monitoring.contact_messages import Contact, DeliverRenewals
 from fedauc.coordinator.monitoring.health import RECENT_INTERVALS, MemberBits, pack_bits
 from fedauc.coordinator.workers.channel import Channel
@@ -222,6 +223,7 @@ def run_worker(
     link_descriptor: int,
 ) -> None:
     async def main() -> None:
+        start_threads(config.get_worker_count())
         try:
             await Worker(config, generation).run(channel_socket, link_descriptor)
         except Exception as error:

@@ -48,6 +48,9 @@ from fedauc.training.holdout.chunks import Part, get_chunk_part
 
 # About 2,000 rules. A step with all rules of a job could make a worker seem to hang.
 MAX_STEP_INCREMENT_BYTES = 32 << 10
+# More workers would take the cores from a network's validation, for which the members wait. They
+# score the held-out table afterwards, and still finish before the next round closes.
+MAX_OVERLAPPING_WORKER_COUNT = 3
 
 
 class BaseVersion(NamedTuple):
@@ -72,6 +75,7 @@ class TrainingDriver:
         self._snapshot = base.snapshot  # The newest.
         self._results: dict[int, dict[int, bytes]] = {}  # By open request ID, then by worker index.
         self._scored_increments: Increments = ()  # Those that the workers' evaluators have.
+        self._scored_weights: bytes | None = None  # None until the version's evaluation starts.
         self._trainer: Trainer
         # These belong to the open round.
         self._planned: ScreeningPlan
@@ -139,7 +143,9 @@ class TrainingDriver:
             environment, partial(trainer.apply_step, self._planned, solver, opened)
         )
         timer.record_phase("step")
-        self._request_scores(self._step.weights, self._step.increments)
+        self._scored_weights = None
+        if self._step.increments or environment.worker_count <= MAX_OVERLAPPING_WORKER_COUNT:
+            self._request_scores(self._step.weights, self._step.increments)
         task = partial(trainer.create_snapshot, self._step)
         self._snapshot = yield from run_task(environment, task)
         timer.record_phase("snapshot")
@@ -147,11 +153,14 @@ class TrainingDriver:
 
     def evaluate_version(self) -> Steps[VersionEvaluation]:
         snapshot, environment, promotion = self._snapshot, self._environment, None
-        if snapshot.weights not in (self._step.weights, b""):  # Validation selected other weights.
-            self._request_scores(snapshot.weights, ())
+        weights = snapshot.weights or self._step.weights  # Validation may have selected others.
+        if weights != self._scored_weights:
+            self._request_scores(weights, ())
         shard_scores = []
         for request_id in self._score_request_ids:
             shard_scores += yield from self._gather_results(request_id, environment.worker_count)
+        if snapshot.increments and not self._scored_increments:  # The boosting stage begins.
+            self._request_scores(b"", snapshot.increments)  # The workers catch up during its round.
         keeps_threshold = self._job.baseline is not None and self._job.baseline.has_alert_threshold
         task = partial(environment.engine.compute_metrics, shard_scores, keeps_threshold)
         metrics = yield from wait_for_task(environment.start_evaluation_task(task))
@@ -171,6 +180,7 @@ class TrainingDriver:
     def _request_scores(self, weights: bytes, increments: Increments) -> None:
         """Start an evaluation, which replaces the previous one."""
         previous, self._scored_increments = self._scored_increments, increments
+        self._scored_weights = weights
         if not increments:
             self._request_batches(weights, 0, ())
         start = len(previous) if increments[:-1] == previous else 0

@@ -8,6 +8,7 @@ import numpy as np
 
 from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.algorithms.model import FloatArray, Model, compute_precise_scores
+from fedauc.algorithms.parallel import map_in_parallel
 from fedauc.training.contract.incremental_scores import IncrementalScores
 from fedauc.training.contract.increments import Increments
 from fedauc.training.contract.interface import TrainingError
@@ -35,7 +36,7 @@ class HoldoutEvaluator:
             )
             return [index, *(values.tobytes() for values in scores)]
 
-        return msgspec.msgpack.encode(list(map(score_chunk, self._chunks)))
+        return msgspec.msgpack.encode(map_in_parallel(score_chunk, list(self._chunks)))
 
     def score_increments(self, increments: Increments, increment_count: int) -> bytes:
         if len(increments) == increment_count:

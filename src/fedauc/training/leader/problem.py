@@ -4,16 +4,17 @@ It needs no update, so it is computed during the members' round trip.
 """
 
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.algorithms.curvature import Curvature, sample_curvature_rows
+from fedauc.algorithms.curvature import Curvature, sample_curvature_rows, split_curvature_rows
 from fedauc.algorithms.lookup import LookupModel
-from fedauc.algorithms.model import FloatArray, Jacobian, split_blocks
+from fedauc.algorithms.model import FloatArray, Jacobian
+from fedauc.algorithms.noise import map_noisy_blocks
 from fedauc.algorithms.optimizer import LocalProblem
-from fedauc.algorithms.parallel import THREAD_COUNT
 from fedauc.algorithms.score_shift import find_shift_direction
 from fedauc.algorithms.working_set import WorkingSet
 from fedauc.training.contract.broadcast import Broadcast
@@ -58,10 +59,9 @@ def create_round_problem(
         scores, class_masks, histograms.astype(np.float64), broadcast.tables, generator
     )
     sample = unlabelled_rows[window[indexes]]
-    jacobians = [
-        broadcast.noise.compute_jacobian(model, weights, block, generator)
-        for block in np.array_split(sample, min(THREAD_COUNT, len(split_blocks(sample))))
-    ]
+    blocks = split_curvature_rows(model, sample)
+    compute_jacobian = partial(broadcast.noise.compute_jacobian, model, weights)
+    jacobians = map_noisy_blocks(model, compute_jacobian, blocks, generator)
     if sum_noise := broadcast.sum_noise:  # The step minimizes the clipped loss.
         factors = sum_noise.compute_curvature_factors(broadcast.tables, scores[indexes], jacobians)
         curvature_weights = curvature_weights * factors

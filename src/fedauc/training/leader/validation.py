@@ -13,7 +13,7 @@ import numpy as np
 
 from fedauc.algorithms.comparison import compute_shares_below
 from fedauc.algorithms.model import FloatArray, Model, compute_precise_scores
-from fedauc.algorithms.parallel import THREAD_COUNT, map_in_parallel
+from fedauc.algorithms.parallel import MIN_THREAD_COUNT, map_in_parallel
 from fedauc.training.holdout.chunks import ClassRows
 from fedauc.training.leader.recall_guard import Recall, estimate_recalls, has_recall_loss
 
@@ -144,12 +144,12 @@ class Validator:
 
     def _evaluate_weights(self, weights: FloatArray) -> _Candidate:
         def score_part(index: int) -> list[FloatArray]:
-            parts = [np.array_split(rows, THREAD_COUNT)[index] for rows in all_rows]
+            parts = [np.array_split(rows, MIN_THREAD_COUNT)[index] for rows in all_rows]
             precise = [compute_precise_scores(self._model, weights, rows) for rows in parts[:2]]
             return precise + [self._model.compute_scores(weights, rows) for rows in parts[2:]]
 
         all_rows = [*self._rows, *(self._step_rows or ())]
-        results = zip(*map_in_parallel(score_part, range(THREAD_COUNT)), strict=True)
+        results = zip(*map_in_parallel(score_part, range(MIN_THREAD_COUNT)), strict=True)
         all_scores = list(map(np.concatenate, results))
         scores, step_scores = all_scores[:2], all_scores[2:]
         ranks = compute_shares_below(*scores).astype(np.float32)
