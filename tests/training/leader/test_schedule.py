@@ -88,3 +88,15 @@ def test_waiting_rounds_keep_the_ratio_of_the_rounds_without_slow_members():
     schedule = Schedule(TrainingSettings(), ScheduleState(Phase.WAITING))
     schedule.record_cost_ratio(4)
     assert not any(schedule.record_round(index, 0.001 * index) for index in range(10))
+
+
+@pytest.mark.parametrize(
+    ("later_ratios", "expected_phase"), [((1, 4, 1), Phase.REFINEMENT), ((4, 1, 1), Phase.DESCENT)]
+)
+def test_two_rounds_that_lack_rows_resume_a_short_descent(later_ratios, expected_phase):
+    schedule = Schedule(TrainingSettings(), ScheduleState(Phase.DESCENT, length_ratio=4))
+    for round_index, ratio in enumerate((4, 4, *later_ratios)):
+        schedule.record_cost_ratio(ratio)
+        schedule.record_round(round_index, 0.9)
+    assert schedule.get_phase(5) is expected_phase
+    assert schedule.state.length_ratio == (1 if expected_phase is Phase.DESCENT else 4)

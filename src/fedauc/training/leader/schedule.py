@@ -53,6 +53,7 @@ class ScheduleState(msgspec.Struct):
     repeated_round_count: int = 0
     length_ratio: float = 1.0  # See `compute_length_ratio`. It is 1 unless rules can follow.
     cost_ratio: float = 1.0  # In the last prompt round.
+    has_short_descent: bool = False  # It ended under a cost ratio above 1.
 
 
 class Schedule:
@@ -100,9 +101,19 @@ class Schedule:
             self.state.phase = Phase.DESCENT
 
     def record_cost_ratio(self, cost_ratio: float) -> None:
-        """Call before `record_round`. Only a prompt round shows which members are slow."""
-        if self.state.phase is not Phase.WAITING:
-            self.state.cost_ratio = cost_ratio
+        """Call before `record_round`. Only a prompt round shows which members are slow.
+
+        Screening can lower hostile members only after a short descent, which they have distorted.
+        So two rounds with a ratio of 1 restore the whole stage. An honest member can cause one.
+        """
+        state = self.state
+        if state.phase is Phase.WAITING:
+            return
+        if state.has_short_descent and cost_ratio == state.cost_ratio == 1:
+            state.phase, state.aucs = Phase.DESCENT, []
+            state.warmup_round_count = MIN_PHASE_ROUND_COUNT
+            state.length_ratio, state.has_short_descent = 1.0, False
+        state.cost_ratio = cost_ratio
 
     def record_round(
         self, round_index: int, quality: float | None, needs_extension: bool = False
@@ -123,6 +134,7 @@ class Schedule:
             if self._is_phase_complete(round_index + 1):
                 if state.phase is Phase.WAITING:
                     return True
+                state.has_short_descent |= state.phase is Phase.DESCENT and state.cost_ratio > 1
                 state.phase, state.aucs = Phase(state.phase + 1), []
         return round_index + 1 >= self._round_limit
 
