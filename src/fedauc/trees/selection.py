@@ -27,12 +27,17 @@ def finish_ensemble(
     class_rows: Sequence[FloatArray] | None,
     class_scores: Sequence[FloatArray] | None,
     has_proven_gain: bool = True,
+    cost_ratio: float = 1.0,
 ) -> Ensemble:
-    """`class_rows` are the validation rows, and `class_scores` the network's scores of them."""
-    ensemble, weight = remove_unused_columns(merge_equal_rules(ensemble)), DEFAULT_WEIGHT
+    """`class_rows` are the validation rows, and `class_scores` the network's scores of them.
+
+    `cost_ratio` has shortened the network stage, so it also divides the network's default share.
+    """
+    ensemble = remove_unused_columns(merge_equal_rules(ensemble))
+    weight = DEFAULT_WEIGHT + (1 - DEFAULT_WEIGHT) * (1 - 1 / cost_ratio)
     if class_rows is not None and class_scores is not None:
         boosted = list(map(ensemble.compute_scores, class_rows, class_scores))
-        weight = _select_weight(boosted, class_scores, has_proven_gain)
+        weight = _select_weight(boosted, class_scores, has_proven_gain, weight)
     if not weight or not len(ensemble.values):
         return NETWORK_ALONE
     network_weight = weight * ensemble.network_weight + 1 - weight
@@ -40,7 +45,10 @@ def finish_ensemble(
 
 
 def _select_weight(
-    boosted: Sequence[FloatArray], network: Sequence[FloatArray], has_proven_gain: bool
+    boosted: Sequence[FloatArray],
+    network: Sequence[FloatArray],
+    has_proven_gain: bool,
+    default_weight: float,
 ) -> float:
     def blend_scores(weight: float) -> ClassScores:
         pairs = zip(boosted, network, strict=True)
@@ -51,9 +59,9 @@ def _select_weight(
         gain = compare_auc(blend_scores(0), blend_scores(min(OTHER_WEIGHTS)))
         if gain.value <= SIGNIFICANT_STANDARD_ERRORS * gain.standard_error:
             return 0
-    gains = {DEFAULT_WEIGHT: 0.0}
+    gains = {default_weight: 0.0}
     for weight in OTHER_WEIGHTS:
-        gain = compare_auc(blend_scores(DEFAULT_WEIGHT), blend_scores(weight))
+        gain = compare_auc(blend_scores(default_weight), blend_scores(weight))
         gains[weight] = gain.value - MIN_GAIN_IN_STANDARD_ERRORS * gain.standard_error
     weight = max(gains, key=gains.__getitem__)
     return weight if compare_auc(blend_scores(0), blend_scores(weight)).value > 0 else 0

@@ -11,7 +11,9 @@ from fedauc.training.leader.participation import Participation
 from fedauc.training.leader.round_cost import MAX_COST_RATIO, compute_cost_ratio
 from fedauc.training.leader.trainer import RoundTrainer, decode_trainer_state
 from fedauc.trees.growth_rates import FRAUD_ROW_COUNTS
+from fedauc.trees.selection import finish_ensemble
 from testing.boosted_jobs import create_rule_consortium, create_settings
+from testing.boosting import create_rule_ensemble
 from testing.in_process import run_rounds
 
 MEMBER_COUNT, LONG_NETWORK = 100, ModelSettings(unit_count=512)
@@ -77,3 +79,9 @@ def test_job_with_many_fraud_rows_starts_its_rules_sooner(monkeypatch):
     small, large = (count_network_rounds(count, monkeypatch) for count in FRAUD_ROW_COUNTS)
     assert large <= small - 5
     assert count_network_rounds(FRAUD_ROW_COUNTS[1], monkeypatch, slow_members={3}) >= large + 5
+
+
+def test_ratio_divides_the_networks_share_of_the_final_blend():
+    ensemble = create_rule_ensemble(round_count=5)
+    plain, costly = (finish_ensemble(ensemble, None, None, cost_ratio=ratio) for ratio in (1, 4))
+    assert costly.values == pytest.approx(plain.values * 0.975 / 0.9)
