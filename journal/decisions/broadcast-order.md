@@ -22,3 +22,8 @@ A receipt would make each message different, so it precedes a model of over 32 K
 In the deterministic simulator, 3,000 members and five replicas take 5.2 s per network round and 27.4 s per counting round, where the links need 4.4 and 26.4 s. Only fewer bytes can shorten them.
 The leader's link alone carries every broadcast, while the followers' are idle. Members accept a model only from the leader.
 An idle link needs 0.4 s to reach its rate, overshoots, and then delays a tenth of the members by 0.7 s.
+
+**The round's vectors reach the helper slowly.** On separate machines, 1 MB took 0.1 to 0.4 s and 6 MB about 1 s, so the first update was checked 0.3 to 0.6 s after a network round opened.
+The likely cause is that the members' queue reduces the peers' rate to the low peak of their short transfers. The last uploads hid that wait, but with fewer bytes they may not.
+`experiments/upload_pacing/peers-keep-their-rate.patch`, for 07229dbe, ignores such a queue. In the deterministic simulator, an entry then arrives after 0.09 instead of 0.12 s with 300 members,
+and 0.11 instead of 0.15 s with 1,000. The vectors and the rounds take as long as before, so it was not adopted. It has not run on separate machines.

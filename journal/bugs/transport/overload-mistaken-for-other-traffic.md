@@ -29,6 +29,8 @@ A healthy link has 15. The first row has three seeds.
 
 A broadcast of 1.3 MB to 1,500 members at 500 Mbit/s needs 31.2 s. It took a median of 36.6 s and at most 47.2 s, with the calibration's fix 33.4 and 35.4 s, and on other seeds with the gap's too 31.6 and 32.8 s.
 With Linux's TCP behind an `htb` queue on loopback, such a broadcast lost 228 and 112 packets before, and none with those two.
+With a server that also stalls for up to 0.2 s, 400 uploads of 2.2 MB lost 496 and 265 packets before the fix, and 47 and 36 after it. The broadcast lost 374 and 4,452, and then 49 and 6.
+That loopback has no delay, and the times were equal within 7%.
 
 **Wrong guesses and failed options.**
 
