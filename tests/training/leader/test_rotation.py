@@ -226,4 +226,4 @@ def test_limits_bound_what_any_members_can_claim_in_one_round(seed):
     claims = factors * (factors > 1) * ceilings / totals
     assert (factors.sum(axis=0) == ROTATION_PERIOD).all()
     assert claims.max() <= ROTATION_PERIOD * MAX_TERM_SHARE
-    assert claims.sum(axis=1).max() <= 0.15
+    assert (claims.sum(axis=1) <= (0.015, 0.075)).all()

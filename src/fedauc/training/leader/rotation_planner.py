@@ -33,8 +33,9 @@ class RotationPolicy(NamedTuple):
     max_ceiling: float = math.inf
 
 
-# A slot can then claim as much in its rounds as a small set of hostile members can in every round.
-NETWORK_POLICY = RotationPolicy(ROTATION_PERIOD, (0.05, 0.05))
+# The slots differ as their members do. With larger ones, that noise costs AUC where columns
+# identify members, most of all in the fraud class (journal/decisions/term-rotation.md).
+NETWORK_POLICY = RotationPolicy(ROTATION_PERIOD, (0.005, 0.025))
 # A boosting vector covers all rows, so a higher weight would need more noise. Without it, only
 # terms that are too small for a rule may rotate, and no legitimate ones: they decide the recall.
 BOOSTING_POLICY = RotationPolicy(1, (0.0015, 0), 3 * MIN_GROUP_ROWS)
