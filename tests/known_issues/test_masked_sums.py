@@ -1,6 +1,6 @@
 """What masking still reveals, and what it still hides from screening."""
 
-from dataclasses import astuple
+from dataclasses import asdict
 from functools import partial
 
 import pytest
@@ -27,7 +27,7 @@ def run_two_replica_job(spike, **settings):
     class Member(MemberTrainer):
         def compute_update(self, broadcast, base_version):
             update = super().compute_update(broadcast, base_version)
-            return SpikedUpdate(*astuple(update))
+            return SpikedUpdate(**asdict(update))
 
     def create_trainer(plan, rows):
         return (MemberTrainer if plan.member_index else Member)(plan, rows, 1, noise_seed=0)
