@@ -14,7 +14,7 @@ Later repairs were not timed again.
 | | new | 39.0, 41.6, 37.9, 28.7, 33.2 | .9349 (.9340) | .2364 (.2314) |
 
 - The peak memory of `card_window` fell from 26 to 20.5 GB.
-- The first commit of `instant_scams` comes after 8.2 s instead of 5.2 s.
+- The first commit of `instant_scams` comes after 8.2 s instead of 5.2 s. [Later work](submission-critical-path.md) removed that cost.
 - The median `bank_pilot` job has 72 versions instead of 59, and takes 38 s instead of 31 s.
 
 ## A regression that stays

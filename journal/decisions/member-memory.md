@@ -69,3 +69,4 @@ worst of three alternating runs, in seconds:
 | Load 1,000,000, CSV | 11.4, 15.0 | 15.3, 15.6 |
 
 Loading CSV pays for checking every number, and `predict` on CSV for the search for a total row. The last step's peak fell from 2.7 to 1.0 GiB.
+[Threads](submission-critical-path.md#a-members-csv-file) later recovered a part of the load's time.

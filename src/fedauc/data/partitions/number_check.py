@@ -49,7 +49,8 @@ class NumberCheck:
     def add_batch(self, batch: Batch) -> None:
         if self._is_strict:
             for column in self._text_columns:
-                batch.read_numbers(column)
+                if (is_invalid := batch.parse_numbers(column)[1]) is not None:
+                    raise batch.create_number_error(column, int(is_invalid.argmax()))
         elif self._text_columns:
             for rows in batch.take_rows(slice(_FIRST_ROW_COUNT)), batch:
                 self._text_columns = [c for c in self._text_columns if _has_numbers(rows, c)]
