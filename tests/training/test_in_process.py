@@ -1,4 +1,4 @@
-from dataclasses import astuple, replace
+from dataclasses import asdict, replace
 
 import numpy as np
 import pytest
@@ -100,7 +100,7 @@ def test_integers_beyond_the_honest_norm_meet_the_range_check(value, refused_mem
 
     job = Job(create_consortium(), TrainingSettings())
     updates = job.compute_updates()
-    updates[3] = OffsetUpdate(*astuple(updates[3]))
+    updates[3] = OffsetUpdate(**asdict(updates[3]))
     job.apply_updates(updates)
     assert job.trace.refused_members == refused_members
     if not refused_members:
