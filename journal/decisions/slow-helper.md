@@ -26,6 +26,8 @@ which doubles with each change. Two rounds are required, because a helper's firs
 | Deterministic, 60 members, 100 Mbit/s, five replicas | 0.9, still warming up | 1.01, 2.80, 2.43; about 3.5 until the end without it | 1.15 | 0.60-0.62 |
 | `benchmarks.faults.slow_replica --megabits 50`, 60 members, one run on a busy machine | 1.35-1.48 | 1.88, 7.44, 5.29 | 2.05 | 1.32-1.50 |
 
+A follower's record was first its last round alone. One round with half the lag then brought the role back to an equally slow follower, in 2 of 6 seeds. It is now its worst round since a fast one.
+
 Members still miss the round in which the link changes: 10 of 60 in the last row.
 
 ## Five replicas

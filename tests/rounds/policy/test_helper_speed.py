@@ -56,6 +56,13 @@ def test_role_stays_with_the_less_slow_follower():
     assert list_change_rounds(lambda _, id_: seconds[id_], 60) == [(1, 2), (3, 1)]
 
 
+def test_one_less_slow_round_does_not_earn_the_role_back():
+    changes = list_change_rounds(
+        lambda index, _: RouteSeconds(0.4, 1.5) if index == 1 else SLOW, 15
+    )
+    assert changes == [(1, 2)]
+
+
 def test_follower_that_has_recovered_is_tried_again():
     def get_seconds(index, helper_id):
         return SLOW if (index < 10) == (helper_id == 1) else FAST

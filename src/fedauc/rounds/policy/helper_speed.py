@@ -68,7 +68,7 @@ class HelperSpeeds:
     """What one leader has measured of one model's helpers."""
 
     def __init__(self) -> None:
-        # By replica ID: the ratio of the two routes' times in its last round, if that was slow.
+        # By replica ID: the highest ratio of the two routes' times since its last fast round.
         self.slowdowns: defaultdict[int, float] = defaultdict(float)
         self._helper_id: int | None = None
         self._excess_seconds: list[float] = []  # Of its consecutive slow rounds.
@@ -85,7 +85,7 @@ class HelperSpeeds:
             self._helper_id, self._excess_seconds = helper_id, []
         if is_slow:
             self._excess_seconds.append(seconds.helper - expected_seconds)
-        self.slowdowns[helper_id] = slowdown * is_slow
+        self.slowdowns[helper_id] = max(self.slowdowns[helper_id], slowdown) * is_slow
 
     def select_successor(self, helper_id: int, candidate_ids: Iterable[int]) -> int | None:
         """Return the candidate that is to replace the helper now, if any."""
