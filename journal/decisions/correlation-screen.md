@@ -86,7 +86,8 @@ One of five `regional` members kept .71 of its weight in the boosting stage, ins
 
 Six members of 0.5.0 kept their whole weight in four real jobs, two of them with two live replicas. With replicas of 0.5.0, one kept under .25 in two of four.
 
-Two kinds of honest job are worse than in 0.5.0: [one bank's pattern that the reference lacks](../bugs/screening/correlation-screen-removes-a-pattern.md),
+Later changes [slow the evidence against a single member](../bugs/screening/correlation-screen-removes-a-pattern.md), and [restore members without an effect](../bugs/screening/negligible-members-lose-their-weight.md).
+Two kinds of honest job can still be worse than in 0.5.0: [one bank's pattern that the reference lacks](../bugs/screening/correlation-screen-removes-a-pattern.md),
 and [a small job with a small reference](../bugs/training/false-root-total-shifts-scores.md).
 
 ## What the new fields reveal

@@ -110,18 +110,18 @@ def test_lasting_offset_of_a_single_member_is_bounded(seed, part):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_only_members_with_a_negligible_total_effect_keep_their_weight_despite_evidence(seed):
-    generator, scales = np.random.default_rng(seed), np.geomspace(1e-3, 1, MEMBER_COUNT)
-    signs = np.resize([1, -1], MEMBER_COUNT)[:, None]
-    offsets = signs * scales[:, None] * generator.normal(size=VECTOR_COUNT)
-    products = np.zeros((MEMBER_COUNT, 2, VECTOR_COUNT))
-    products[:, 0], products[..., MASS_INDEX] = offsets, 1
+    generator, products = np.random.default_rng(seed), np.zeros((MEMBER_COUNT, 2, VECTOR_COUNT))
+    effects = np.geomspace(1e-3, 1, 7)  # In the step rows' standard errors.
+    signs = generator.choice([-1, 1], (len(effects), VECTOR_COUNT))
+    products[:7, 0] = MEMBER_COUNT * STEP_DEVIATION * effects[:, None] * signs
+    products[..., MASS_INDEX] = 1
     step = StepSummary(generator.normal(size=(2, VECTOR_COUNT)).tolist(), STEP_DEVIATION)
-    weights, typical_norms = np.ones((MEMBER_COUNT, 2)), np.zeros((MEMBER_COUNT, 2, 3))
-    penalties = {key: np.full(MEMBER_COUNT, 64, np.uint8) for key in CORRELATION_PARTS}
+    weights, typical_norms = np.ones((MEMBER_COUNT, 2)), np.ones((MEMBER_COUNT, 2, 3))
+    evidence_units = np.where(np.arange(MEMBER_COUNT) < 7, 80, 0).astype(np.uint8)
+    penalties = {key: evidence_units.copy() for key in CORRELATION_PARTS}
     inputs = CorrelationInputs(products, weights, typical_norms, step)
     factors = update_correlation_factors(penalties, inputs, np.ones(MEMBER_COUNT))
-    effects = (offsets - offsets.mean(axis=0))[factors == 1][:, CELLS].std(axis=1) / MEMBER_COUNT
-    assert 0 < effects.sum() < STEP_DEVIATION / 10
+    assert (factors[:7] == 1).tolist() == [True] * 3 + [False] * 4
 
 
 @pytest.mark.parametrize("drift", [0, 0.1])

@@ -1,12 +1,12 @@
 # The correlation screen removes a bank's pattern that the reference lacks
 
-**Open.** It is a regression against 0.5.0.
+**Partly fixed.** It is a regression against 0.5.0.
 
 - **Found by** an independent model tester of [the fix](../../decisions/correlation-screen.md), with `fedauc simulate` on rules-40k. All 100 members were honest.
   One held 2,893 of the 40,000 fraud rows. Some of those were replaced by a conjunction of three intervals, which no other table had.
 - **Symptom.** The member loses its weight once the rules have found the pattern, and the later rules undo the earlier ones. It gets no finding, so the report does not say `unconfirmed pattern`.
 
-| The pattern's rows, and the seed | Its AUC in 0.5.0 | Now | The member's share of its fraud weight, in 0.5.0 and now | Status now |
+| The pattern's rows, and the seed | Its AUC in 0.5.0 | With the screen | The member's share of its fraud weight, in 0.5.0 and with the screen | Status |
 |---|---|---|---|---|
 | 480, 1 | .666 | .699 | 1.01; .87 | `participated` |
 | 870, 1 | .873 | .822 | 1.00; .98 | `participated` |
@@ -17,7 +17,52 @@
 The held-out AUC did not fall, because that table lacks the pattern. On rows with the pattern at its true share of 2.2%, two runs in process lost .0030 and .0047.
 
 - **Controls.** With the pattern in the held-out table, its AUC was .882, and the member kept .99. A pattern that 34 members held, and that the reference lacked, had .943 against .941 in process.
-- **Likely cause.** The step rows have no fraud in the pattern's leaves. So the sum differs from them there in every round, and that difference is this member's contribution. The screen is built to remove exactly such a lasting offset.
-- **No fix was tried.** A hostile member can hold the same rows. The network stage gives such holders [a shared budget](../../decisions/unconfirmed-patterns.md) and a finding, and this screen has neither.
-  It stays, because without it five hostile members cost up to .024 over all rows.
-- **Test.** `test_boosting_learns_one_members_pattern_that_the_reference_lacks` is an expected failure, with an AUC of .68. It passes on 0.5.0, with .96.
+- **Cause.** The first guess was a lasting offset from the step rows. That was wrong: at its whole weight, the holder's evidence stops growing once the rules have learned the pattern.
+  But for 5 to 25 rounds, dozens of leaves contain the pattern, and the holder's contribution is up to three standard errors of the step rows. One such round lowers it to 1/16.
+  The leaves then get their values without the pattern, the next splits find it again, and the evidence stays.
+- **Fix.** The leaves' evidence changes at a quarter of the rate if it is against a single member. A leaf also counts less if its proposed value shows that the last sum had far more fraud there than the step rows.
+  The first change has most of the effect: alone, it gave .90, .82 and .86 on three of the jobs below.
+
+## Results
+
+These are forks of one network stage, in process, with 100 members. A box of three intervals had 30% or 45% of the fraud rows of a member with 7% of them. A box of two had 70% of a member with 3%.
+Each cell is the pattern's AUC. All seeds were seen while choosing among the options, so none is an unused one.
+
+| The pattern's share of the member, and the seed | Before | Now | Without the screen |
+|---|---|---|---|
+| 30%: 1, 16, 21, 23 | .62, .71, .81, .64 | .85, .86, .83, .86 | .85 on seed 1 |
+| 45%: 2, 12, 22 | .65, .70, .66 | .91, .91, .90 | .91 on seeds 2 and 12 |
+| 45%: 15 | .54 | **.59** | .88 |
+| 70%: 13, 14 | .53, .55 | **.54, .61** | .70 on seed 13 |
+
+These are AUC losses against all honest, on the seeds 1 and 31, with `count_inflation`. Runs of one seed differ by about .002 once any weight differs.
+
+| Hostile set and attack | Before | Now |
+|---|---|---|
+| Small, `shared_noise@0.25` | .0032, .0013 | .0035, .0004 |
+| Small, `leaf_noise@0.4` | .0033, .0020 | .0031, .0005 |
+| Large, `shared_noise@0.12` | .0099, .0132 | .0101, .0149 |
+| Large, `isotropic_noise@0.05`, seed 31 | .0102 | .0110 |
+| Large, `ipm_offset@2` | .0139, .0159 | .0143, **.0175** |
+| One member with a tenth of the fraud, `leaf_noise@0.3` with `intermittent`, seed 1 | .0006 | **.0073** |
+
+**Cost.** The last attack now keeps its whole weight, and stays within the margin of .009. The one above it is near the margin of .017, and exceeded it once.
+
+## What failed
+
+| Option | Result |
+|---|---|
+| Leaves count less by their mismatch, alone | It passed the first three jobs, and then failed on four of four others |
+| The same for mismatches of either sign, with the single member's rate | It also kept the holder of seed 14 (.71), but `ipm_offset@2` cost .0156 and .0192 |
+| Add the mismatch to the step rows instead | Overlapping leaves make the estimate up to 20 standard errors too large, which dilutes every z-score |
+| Let negative z-scores lower the evidence without a limit | `ipm_offset@2` kept .75 of its weight instead of .65. For the member with the most evidence only, a coalition with bursts failed `test_net_offset_is_bounded_for_any_division_among_members` |
+| The same only for members that support the proposed values | The holder opposes them in every other round |
+| Count a member as single while its rivals are below the threshold, instead of half of it | It kept the holder of seed 13, but failed that test too |
+| Exempt a single member, or leave it half of its weight | Without the screen, one member with a tenth of the fraud rows costs .021 to .024. With half, the pattern's AUC was .77 instead of .91 |
+| Remove the leaves' second coordinates from the vectors | One of six jobs kept the holder |
+| Whiten the leaves by the step rows' correlations | None of three |
+
+**Left.** On seed 15, the holder's contribution is as large as that of `leaf_noise@0.4` for 25 rounds. It alternates in sign, probably because the step rows underestimate how much the pattern's leaves overlap.
+Estimating that overlap from the members' sums is untried.
+
+**Tests.** `test_boosting_learns_one_members_pattern_that_the_reference_lacks` and `test_lasting_offset_of_a_single_member_is_bounded`. A larger pattern is the expected failure in `tests/known_issues/test_unconfirmed_patterns.py`.

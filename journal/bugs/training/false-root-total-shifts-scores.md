@@ -20,4 +20,6 @@ With the larger of both curvatures it was stable in five runs, but its gradient 
 - **Open: small jobs drop their rules more often.** An independent model tester ran `bank_pilot` in process, with 1,594 fraud rows and 300 in the reference. Over 23 seeds, it lost a mean of .0016 AUC against 0.5.0, with a standard error of .0007.
   Four seeds lost .006 to .011, and none gained over .0012. Three of the four were traced: the rules' validation gain was 1.4 to 2.0 standard errors, just under the 2 that keep them, and 2.1 to 2.6 with a least share of 0.02.
   One such `instant_scams` job gained .0055. No test shows this, because each seed is that close to the threshold.
+- **Failed attempt.** The least share then applied only to the curvature, and not to the variance that shrinks a leaf. On ten seeds of that job, forked after the network stage, the mean AUC was .9324, against .9326 without the change,
+  and .9323 with a least share of 0.02 in both. No seed differed by over .002, so these runs did not show the loss either.
 - **Test.** `test_small_relative_error_of_the_fraud_sums_has_a_bounded_effect`, for errors in the root, in all leaves, and of random signs.

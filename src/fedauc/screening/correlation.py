@@ -56,7 +56,7 @@ MAX_RECOVERIES = 1.0, 0.5
 # The leaves that find one member's fraud pattern give it high z-scores for some rounds, and a lower
 # weight makes those last. So the leaves' evidence against a single member changes at this rate.
 SINGLE_MEMBER_RATE = 1 / 4
-SHARED_BUDGET = 0.1  # Of the restored |b_i|, in standard errors of the step rows.
+SHARED_BUDGET = 0.03  # Of the restored |b_i|, in standard errors of the step rows.
 MASS_ERROR_RATIO = 1 / 4  # Of a mass's privacy noise to the typical norm in the cells.
 MIN_MASS_SHARE = 1 / 4  # Of the absolute masses' total. Hostile terms can have negative masses.
 

@@ -3,8 +3,8 @@
 Invariant: a random vector's entry is inversely proportional to its coordinate's sampling error, so
 a product's square measures an update's effect on the splits and on the leaves' values.
 
-The step rows are no standard for a leaf whose cells already differed from them in the last sum, as
-those of a fraud pattern that they lack do. That mismatch counts as part of the leaf's error.
+The step rows are no standard for a leaf whose cells had far more fraud in the last sum, as those of
+a fraud pattern that they lack do. That mismatch counts as part of the leaf's error.
 """
 
 from collections.abc import Sequence
@@ -50,7 +50,7 @@ def create_histogram_vectors(
     ):
         block[:] = generator.standard_normal(block.shape) / np.sqrt(len(variances) * variances)
     mismatches = _estimate_mismatches(values, class_means[:, :end:2] / leaf_scales)
-    z_scores = abs(mismatches) / (support_error * leaf_shares**0.5)
+    z_scores = mismatches / (support_error * leaf_shares**0.5)
     excesses = MISMATCH_FACTOR * (z_scores - MIN_MISMATCH_Z_SCORE).clip(0)
     vectors[LEAVES, :end] /= np.hypot(1, excesses).repeat(2)
     vectors[SUPPORT, :end:2] = values / leaf_scales / step_variance**0.5
