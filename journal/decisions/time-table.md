@@ -106,3 +106,7 @@ The next day's warm start:
 - **The counts cost a third of the time with 1,000 members,** and a third of the warm start's.
 
 Every job is near twice its limit. So the bytes and the round count must fall, and the computation between two collections.
+
+## Questions for the second and third runs
+
+After the first changes: which phase is now the largest, and do 3,000 members get through the counts? At the end: the same jobs before and after, in turns on the same machines, three times per size, and the cost of a leader's crash in a counting round.
