@@ -56,7 +56,7 @@ def trace_coordinator(directory: Path, output_directory: Path) -> None:
 
         setattr(owner, name, call_method)
 
-    def describe_round(_: object, masked_sum: MaskedSum, __: object) -> dict[str, int]:
+    def describe_round(_: object, masked_sum: MaskedSum, *__: object) -> dict[str, int]:
         length = masked_sum.aggregator.vectors.get_matrix().shape[1]
         return {"base_version": masked_sum.aggregator.version, "length": length}
 
