@@ -22,6 +22,32 @@ def test_round_stays_open_while_answers_arrive_but_at_most_doubles():
     assert timer.compute_close_time(IS_FIRST, IS_ANY, 50) == 2 * 30
 
 
+def measure_close_time(commit_seconds, answer_seconds):
+    """Times count from the proposal. The quorum has three answers, and member 0 never answers."""
+    timer = create_timer(is_slow=True)
+    timer.record_answers([0, *OTHERS], 0)
+    timer.select_deferred_members(False, IS_ANY, 0)
+    timer.open_round(False, commit_seconds)
+    for index, seconds in zip(OTHERS, answer_seconds, strict=True):
+        timer.record_answers([index], seconds)
+        if index >= 3:
+            close_time = timer.compute_close_time(IS_FIRST, IS_ANY, seconds)
+    return close_time
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_commit_during_the_uploads_does_not_shorten_the_round(seed):
+    generator = np.random.default_rng(seed)
+    quorum_seconds = generator.uniform(0.5, 5)
+    answer_seconds = quorum_seconds * np.array([1, 1, 1, 1.5, 1.99])
+    commit_seconds = quorum_seconds * generator.uniform(0, 0.95)
+    assert measure_close_time(commit_seconds, answer_seconds) == pytest.approx(2 * quorum_seconds)
+
+
+def test_delayed_commit_lengthens_a_round_by_one_timeout_at_most():
+    assert measure_close_time(100, [101, 101, 101, 104, 107.5]) == 101 + 1 + 6
+
+
 @pytest.mark.parametrize(("previous_seconds", "expected_seconds"), [(1, 6), (40, 40)])
 def test_long_quorum_counts_as_a_slow_link_only_if_it_repeats(previous_seconds, expected_seconds):
     timer = create_timer()

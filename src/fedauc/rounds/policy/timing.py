@@ -3,9 +3,9 @@
 An update counts only in the round of its base version, and the trainer selects each round's kind:
 
 - A *prompt round* waits until the straggler deadline: while answers keep arriving, but at most as
-  long again as the quorum took. So a slow link lengthens the round and wastes no upload. Among
-  hundreds of members some packet is lost in every round, so once the missing members are a
-  negligible tail, the round lasts only a little longer.
+  long again as the quorum took since the proposal. So a slow link lengthens the round and wastes no
+  upload. Among hundreds of members some packet is lost in every round, so once the missing members
+  are a negligible tail, the round lasts only a little longer.
   A large member computes longer, and its absence biases the sum. So it has an *allowance* beyond
   that deadline: its share of the rows above an equal share, times `slow_member_timeout_seconds`.
 - A *waiting round* gives each member `slow_member_timeout_seconds` for its model. At the start of a
@@ -113,6 +113,7 @@ class MemberTimes:
 class RoundProgress:
     open_time: float
     is_waiting_round: bool
+    proposal_seconds: float = 0.0  # For which members had the proposal before `open_time`.
     answer_time: float = -math.inf  # Of the newest answer.
     quorum_seconds: float = math.inf  # This and the next are counted from `open_time`.
     tail_seconds: float = math.inf
@@ -139,7 +140,8 @@ def compute_straggler_deadline(timeouts: RoundTimeouts, progress: RoundProgress)
     gap_seconds = max(progress.expected_gap_seconds, timeouts.straggler_seconds)
     return min(
         max(progress.answer_time, quorum_time) + gap_seconds,
-        quorum_time + max(progress.quorum_seconds, timeouts.straggler_seconds),
+        quorum_time
+        + max(progress.proposal_seconds + progress.quorum_seconds, timeouts.straggler_seconds),
     )
 
 
@@ -169,7 +171,8 @@ def compute_round_deadline(
     """Return when a round that has its quorum stops waiting for the members in `is_awaited`."""
     deadline = progress.open_time
     if is_straggler.any():
-        tail_deadline = progress.open_time + TAIL_TIME_FACTOR * progress.tail_seconds
+        tail_seconds = TAIL_TIME_FACTOR * (progress.proposal_seconds + progress.tail_seconds)
+        tail_deadline = progress.open_time - progress.proposal_seconds + tail_seconds
         allowance = float(allowances[is_straggler & is_connected].max(initial=0))
         deadline = min(compute_straggler_deadline(timeouts, progress) + allowance, tail_deadline)
         if not (is_straggler & is_connected).any():  # No upload is in progress.
@@ -205,7 +208,7 @@ class RoundTimer:
         self._timeouts, self._quorum = create_timeouts(spec, job_start_time), quorum
         self._link, self._times = link, MemberTimes(member_count)
         self._has_connected = np.zeros(member_count, np.bool_)
-        self._progress = RoundProgress(now, False)
+        self._progress, self._proposal_time = RoundProgress(now, False), math.inf
         self.newest_quorum_seconds = 0.0  # Of the newest round that has had a quorum.
         self._delays: list[Seconds] = []  # Of each member's first answer in the open round.
         self._has_answered = np.zeros(member_count, np.bool_)
@@ -215,7 +218,7 @@ class RoundTimer:
         self, is_waiting_round: bool, is_connected: Mask, now: float
     ) -> None:
         """Set `is_deferred` for the next round, before its model is published."""
-        times, progress = self._times, self._progress
+        times, progress, self._proposal_time = self._times, self._progress, now
         if (deadline := compute_straggler_deadline(self._timeouts, progress)) < math.inf:
             self._prompt_seconds = deadline - progress.open_time
         delays, is_computing = times.usual_delays.copy(), times.states == MemberState.COMPUTING
@@ -225,7 +228,9 @@ class RoundTimer:
         self.is_deferred = is_slow & ~is_outdated & is_connected & (not is_waiting_round)
 
     def open_round(self, is_waiting_round: bool, now: float) -> None:
-        self._progress, self._delays = RoundProgress(now, is_waiting_round), []
+        # A commit that an outage delayed must not lengthen the next round by as much.
+        seconds = min(max(now - self._proposal_time, 0), self._timeouts.slow_member_seconds)
+        self._progress, self._delays = RoundProgress(now, is_waiting_round, seconds), []
         self._has_answered[:] = False
         self._send_models(~self.is_deferred, now)
 
