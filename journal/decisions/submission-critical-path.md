@@ -57,11 +57,10 @@ These are single runs on a busy machine, partly under the profiler. They rank th
 | The model's download overlaps the imports; a chain's baseline downloads during the encoding | Not timed alone |
 | A text column of ISO times is ignored without counting its spellings | A cold CSV request: 10.9 to 8.7 CPU s |
 | A member's encoded block does not have a multiple of 32 rows | Copying 420,000 rows to their positions: 0.45 to 0.19 s |
-| A member reorders its sample's columns, and hashes its rows, on threads. An idle member hashes new partitions | Not timed alone |
+| A member reorders a wide Parquet sample's columns, and hashes its rows, on threads. An idle member hashes new partitions | Not timed alone |
 
 The client's peak memory fell from 630 to 505 MiB for the cold job, and rose from 685 to 715 for the warm one. With 1.05 million rows it fell from 1,897 to
 1,511, and with 403 columns from 1,625 to 1,382. The largest member's loader went from 1,166 to 1,187 MiB, and one with 400 columns from 1,249 to 1,272.
-With those columns in CSV, it went from 1,310 to 1,485.
 
 ## What failed
 
@@ -81,6 +80,10 @@ Since the check of every number, loading 100,000 rows per class from a CSV file 
 | c61e260f | 5.0 (4.4-5.4); in the other benchmark 4.4 (4.3-4.4) | 9.0; 7.6 | 500 |
 | Threads parse each column | 4.0 (4.0-4.2), against 4.4 | 9.7 | 578 |
 | **Threads parse a chunk's columns in one call, and a thread finds the rows** | 3.9 (3.6-4.5), against 5.0 | 9.8 | 607 |
+
+The last variant also reordered the sample's columns on threads. With two CSV files of 300,000 rows and 400 columns, the loader's peak then rose from 1,349 to
+1,665 MiB, probably because each thread has its own heap. Removing either use of threads alone left over 1,600. So the sampler is serial again, and only a job's
+request for a sample below `MAX_CLASS_BYTES` parses on threads. The peak is now 1,403 and 1,438 MiB in two runs. That variant was not timed on an idle machine.
 
 **Most of this regression remains.** The reading thread still copies each candidate's text cells in the sampler, and frees the buffers of twelve threads.
 Letting Arrow's parser convert the numbers would avoid the text, but a later job with other column types would then read the file again. That was not tried.

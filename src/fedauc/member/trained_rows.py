@@ -43,7 +43,7 @@ FORMAT_VERSION = 2
 MAX_JOB_COUNT = 128
 MAX_CHANCE_SHARE = 0.01  # Of the new rows, which may be left out because they match by chance.
 _NAME_PATTERN = "[0-9]" * 10 + "-*[0-9]"
-_HASHED_ROW_COUNT = 1 << 16  # Per call.
+_HASHED_ROW_COUNT, _HASHED_CELL_COUNT = 1 << 16, 1 << 22  # Both are limits per call.
 _ID_HASH_STEP = 1 << 12  # Divides each result of `convert_to_hashes`.
 
 # A partition usually stays in the cache for a window's jobs, and is hashed once.
@@ -169,10 +169,11 @@ def describe_trained_rows(partitions: Sequence[Partition], spec: FeatureSpec) ->
 def hash_partitions(partitions: Iterable[Partition], key: RowKey) -> None:
     """Do the slow part of `describe_trained_rows`, which keeps the result for later jobs."""
     unhashed = [item for item in partitions if _value_hashes.get(item, [None])[0] != key]
+    size = min(_HASHED_ROW_COUNT, _HASHED_CELL_COUNT // len(key.list_columns()))
     batches = merge_small_batches(  # A whole sample would keep each column that it has parsed.
-        item.sample.take_rows(slice(start, start + _HASHED_ROW_COUNT))
+        item.sample.take_rows(slice(start, start + size))
         for item in unhashed
-        for start in range(0, len(item.sample), _HASHED_ROW_COUNT)
+        for start in range(0, len(item.sample), size)
     )
     with create_array_executor() as executor:
         tasks = submit_ahead(executor, key.hash_values, batches, BATCH_THREAD_COUNT)

@@ -18,7 +18,6 @@ from fedauc.data.batches.batch import Batch
 from fedauc.data.batches.merging import merge_small_batches
 from fedauc.data.encoding.distinct_ids import SketchBuilder, convert_to_keys
 from fedauc.data.encoding.row_ids import MISSING_ID_HASH, hash_ids
-from fedauc.data.threads import map_arrays
 
 # As many spare candidates as the sample has rows, but beyond this size only a share of that.
 MAX_SPARE_BYTES, MIN_SPARE_SHARE = 1 << 26, 1 / 8
@@ -86,15 +85,11 @@ class RowSampler:
         row_numbers = np.concatenate([batch.row_numbers for batch, _ in self._candidates])
         template = self._candidates[0].batch.take_rows(rows[:0]).decode_dictionaries()
         parts = [batch.decode_dictionaries().cells.columns for batch, _ in self._drain_candidates()]
-        columns = list(map(list, zip(*parts, strict=True)))
-        del parts
-
-        def merge_column(arrays: list[pa.Array]) -> pa.Array:
-            values = pa.concat_arrays(arrays)
-            arrays.clear()  # Each column's parts are released as soon as it is complete.
-            return values.take(rows)
-
-        arrays = map_arrays(merge_column, columns, len(rows) * len(columns))
+        # Each column's parts are released as soon as it is complete.
+        arrays = [
+            pa.concat_arrays([part.pop(0) for part in parts]).take(rows)
+            for _ in template.cells.schema
+        ]
         cells = pa.RecordBatch.from_arrays(arrays, schema=template.cells.schema)
         return replace(template, cells=cells, row_numbers=row_numbers[rows]), priorities[rows]
 

@@ -35,7 +35,7 @@ class NumberCheck:
             for column in self._text_columns:
                 _has_numbers(batch, column)
 
-        yield from islice(batches, 1)  # It corrects a guess, and is all of a small file.
+        yield from islice(batches, 1)  # It is all of a small file.
         if not self._text_columns or (second := next(batches, None)) is None:
             yield from batches
             return

@@ -236,7 +236,10 @@ def read_partition(
     reader = LabelReader(label, request.label_values)
     row_filter = rule and ReservedRowFilter(rule, keys, request.expands_float_ids)
     batches = table.read_batches(replace(selection, columns=early_columns))
-    for batch in number_check.parse_ahead(batches):
+    # The threads' heaps add up to 300 MiB, which neither a guess nor a large sample can spare.
+    if request.number_columns and not rounded_columns:
+        batches = number_check.parse_ahead(batches)
+    for batch in batches:
         spellings |= list_label_spellings(batch, label)
         batch, labels = reader.select_rows(batch)
         check_ranges(batch, request.ranges)
