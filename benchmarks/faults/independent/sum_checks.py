@@ -2,6 +2,7 @@
 
 import math
 
+import msgspec
 import numpy as np
 import zstandard
 
@@ -128,6 +129,7 @@ def _check_weights(
     levels = np.frombuffer(record["masking"]["levels"], np.uint8).reshape(-1, 2)[:, class_index]
     ceilings = [version.job["row_ceilings"][item[0]][class_index] for item in record["updates"]]
     rows = np.minimum([item["row_counts"][class_index] for item in updates], ceilings)
+    rows = rows * _compute_weight_factors(version, np.array(ceilings), class_index)
     is_used = coefficients > 0
     history.require((levels * rows)[is_used].all(), "weights", f"{label} uses a term of level 0")
     base_weights = (TOTAL_BASE_WEIGHT * rows / rows.sum() / scales)[is_used]
@@ -137,6 +139,18 @@ def _check_weights(
     excess = (units / median / (base_weights + 1)).max()  # A base weight is an integer.
     is_normalized = abs(coefficients.sum() - 1) < 1e-4
     history.require(is_normalized and excess <= MAX_WEIGHT_RATIO, "weights", (label, excess))
+
+
+def _compute_weight_factors(version: Version, ceilings: np.ndarray, class_index: int) -> np.ndarray:
+    """A rotated term has weight only in every third round."""
+    broadcast = msgspec.msgpack.decode(version.base["broadcast"])
+    if not (rotation := broadcast.get("rotation")) or not rotation["ceiling_limits"][class_index]:
+        return np.ones(len(ceilings), int)
+    indexes = np.array([item[0] for item in version.record["updates"]])
+    is_exempt = np.unpackbits(np.frombuffer(rotation["exempt_bits"], np.uint8))[indexes] > 0
+    is_rotated = (ceilings < rotation["ceiling_limits"][class_index]) & ~is_exempt
+    is_due = indexes % 3 == broadcast["round_index"] % 3
+    return np.where(is_rotated, rotation["weight_factor"] * is_due, 1)
 
 
 def _check_pool(
