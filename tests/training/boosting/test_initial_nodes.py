@@ -12,6 +12,7 @@ SETTINGS, FIRST_RULE_INDEX = create_settings(rounds=16, boosting_rounds=12), 7
 @pytest.fixture(autouse=True)
 def _lower_job_sizes(monkeypatch):
     monkeypatch.setattr("fedauc.trees.growth_rates.FRAUD_ROW_COUNTS", (1, 2))
+    monkeypatch.setattr("fedauc.training.leader.trainer.compute_cost_ratio", lambda *_: 4.0)
 
 
 def list_rule_counts(**options):
@@ -28,3 +29,8 @@ def test_first_round_with_probes_adds_rules_also_after_an_election():
 def test_job_with_an_absent_member_starts_from_the_root():
     rule_counts = [count for count in list_rule_counts(outages={3: range(16)}) if count is not None]
     assert rule_counts[:2] == [0, 0]
+
+
+def test_job_whose_prompt_rounds_lacked_rows_starts_from_the_root(monkeypatch):
+    monkeypatch.setattr("fedauc.training.leader.trainer.compute_cost_ratio", lambda *_: 1.0)
+    assert list_rule_counts(slow_members={3})[FIRST_RULE_INDEX] == 0

@@ -100,3 +100,11 @@ def test_two_rounds_that_lack_rows_resume_a_short_descent(later_ratios, expected
         schedule.record_round(round_index, 0.9)
     assert schedule.get_phase(5) is expected_phase
     assert schedule.state.length_ratio == (1 if expected_phase is Phase.DESCENT else 4)
+
+
+@pytest.mark.parametrize("first_lacking_index", range(1, 5))
+def test_warm_start_that_comes_to_lack_rows_has_its_whole_length(first_lacking_index):
+    schedule = Schedule(TrainingSettings(), ScheduleState(Phase.REFINEMENT, 4, length_ratio=4))
+    for round_index in range(9):
+        schedule.record_cost_ratio(4 if round_index < first_lacking_index else 1)
+        assert not schedule.record_round(round_index, 0.9)

@@ -113,6 +113,9 @@ class Schedule:
             state.phase, state.aucs = Phase.DESCENT, []
             state.warmup_round_count = MIN_PHASE_ROUND_COUNT
             state.length_ratio, state.has_short_descent = 1.0, False
+        elif state.phase is Phase.REFINEMENT and cost_ratio == 1 < state.cost_ratio:
+            # Screening must exclude those members before the values are counted.
+            state.warmup_round_count = MIN_PHASE_ROUND_COUNT
         state.cost_ratio = cost_ratio
 
     def record_round(
