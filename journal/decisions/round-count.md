@@ -87,6 +87,7 @@ Each row is one pair of `card_window` jobs, after 16 rounds with rules. Attacks 
 Screening lowered the large set only after the descent had ended, so two rounds that lack rows now resume it. The slow members' job had the whole network stage, and lost
 by its initial nodes alone: the counting rounds wait, so no row seemed to be missing. Those nodes now need a cost ratio above 1.
 In the warm start, the set kept a weight of .18 in the counts, against .02, so a round that lacks rows restores refinement's warm-up.
+**That did not help this run:** with 12 network rounds, the set still had .17. So the length does not decide that weight, and one pair cannot separate a loss from chance.
 **The loss under the second `isotropic_noise` is unexplained.** That job had 29 network rounds and the better network, and its attackers had a weight of .05 in the counts, against .02.
 Its first rules gained far less, as if a counted column had been rejected. Two attacked pairs on `card_window-900k` were identical.
 

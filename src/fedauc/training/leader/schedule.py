@@ -114,7 +114,7 @@ class Schedule:
             state.warmup_round_count = MIN_PHASE_ROUND_COUNT
             state.length_ratio, state.has_short_descent = 1.0, False
         elif state.phase is Phase.REFINEMENT and cost_ratio == 1 < state.cost_ratio:
-            # Screening must exclude those members before the values are counted.
+            # Screening gets as many rounds before the counts as without a cost ratio.
             state.warmup_round_count = MIN_PHASE_ROUND_COUNT
         state.cost_ratio = cost_ratio
 
