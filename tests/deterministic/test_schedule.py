@@ -122,7 +122,7 @@ def test_removal_of_crash_vectors_is_detected():
         ("trial-before-daily-job", "version-chain", 1),
         ("stored-proposal", "contradicts the digest", 0),
         ("published-proposal", "contradicts the digest", 0),
-        ("proposal-of-old-epoch", "update-base", 37),
+        ("proposal-of-old-epoch", "update-base", 182),
         ("one-accepted-update", "last two updates", 15),
         ("no-fsync", "durable copies", 0),
         ("acknowledge-before-fsync", "durable copies", 0),
