@@ -56,6 +56,7 @@ The timed jobs, whose network had three rounds, lost .0005 on the held-out table
 | 10,000 of 100,000; 10 rows | .713 | **.687** |
 
 The step rows cannot tell such a table from `card_window`, because they have few of either's values twice.
+The network's AUC limits the loss, so it now selects the cell count. The figures here predate [that change](../bugs/trees/shared-cells-lose-dense-signals.md).
 
 **Attacks.** Members with under a tenth of each class added shared noise in the counting rounds of `card_window-900k`, in six strengths and with two seeds.
 The lowest AUC after 30 rounds was .9460 before and .9462 after, against honest jobs of .9481 to .9484. Noise that is equal in all cells costs about .0003 more than before.

@@ -127,6 +127,30 @@ def test_cell_count_grows_with_the_code_count_without_a_jump(code_count):
 
 
 @pytest.mark.parametrize(
+    ("network_auc", "cells_per_code"), [(0.5, 1), (0.7, 1), (0.85, 1 / 2), (0.93, 1 / 3)]
+)
+def test_weaker_network_gets_more_cells(network_auc, cells_per_code):
+    rows = np.float32(LOOKUP_INPUT_UNIT * np.arange(100))[:, None]
+    features = list_plain_inputs(1, [(0, MERCHANT_COUNT)])
+    (cell_count,) = allocate_cells(features, [rows, rows], network_auc)
+    assert cell_count == pytest.approx(cells_per_code * MERCHANT_COUNT, rel=0.01)
+
+
+def test_rates_rank_merchants_with_few_fraud_rows_and_many_legitimate_ones():
+    generator = np.random.default_rng(0)
+    codes, risks = MERCHANTS[:50_000], np.exp(generator.normal(size=50_000))
+
+    def draw_codes(row_count):
+        fraud_codes = generator.choice(codes, row_count, p=risks / risks.sum())
+        return fraud_codes, generator.choice(codes, 6 * row_count)
+
+    class_rows = [np.float32(LOOKUP_INPUT_UNIT * np.c_[c, 0 * c]) for c in draw_codes(150_000)]
+    *_, last = run_rounds(class_rows, FOLD_COUNT, noise_factor=1)
+    rate_bins = last.growth.increment.columns[2].get_bins().astype(np.float32)
+    assert compute_metrics(*(rate_bins[item] for item in draw_codes(100_000))).auc > 0.597
+
+
+@pytest.mark.parametrize(
     ("skipped_folds", "min_auc"), [((0,), 0.95), ((2,), 0.95), ((0, 1), 0.55), ((0, 1, 2), None)]
 )
 def test_columns_come_from_the_folds_that_are_not_skipped(risky_rounds, skipped_folds, min_auc):

@@ -16,8 +16,11 @@ from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.parallel import map_in_parallel
 from fedauc.trees.columns import FOLD_COUNT, FeatureInputs, compute_codes, count_codes
 
-# A round has about one cell for this many codes, unless that gives it fewer than `MIN_CELL_COUNT`.
+# A round has one cell for up to this many codes, unless that gives it fewer than `MIN_CELL_COUNT`.
 CODES_PER_CELL, MIN_CELL_COUNT = 3, 65_536
+# Shared cells lose a part of the counts' gain, which is at most the network's `1 - auc`. A network
+# with this AUC or less gets a cell for each code, and a better one proportionally fewer.
+MAX_UNSHARED_AUC = 0.7
 MIN_CELLS_PER_VALUE = 2  # Of the values in the step rows.
 CELL_COUNT_UNIT = 255  # Members receive a table's size, so it shows only a rough count of values.
 ITERATION_COUNT = 4
@@ -28,10 +31,14 @@ Array = NDArray[np.float64]
 Cells = NDArray[np.intp]  # [fold, code]
 
 
-def allocate_cells(features: Sequence[FeatureInputs], step_rows: Sequence[FloatArray]) -> list[int]:
+def allocate_cells(
+    features: Sequence[FeatureInputs], step_rows: Sequence[FloatArray], network_auc: float = 1.0
+) -> list[int]:
     """Return the size of each feature's table, in proportion to its values in the step rows."""
     code_counts = list(map(count_codes, features))
-    if sum(code_counts) <= MIN_CELL_COUNT:
+    cells_per_code = max((1 - network_auc) / (1 - MAX_UNSHARED_AUC), 1 / CODES_PER_CELL)
+    total = max(cells_per_code * sum(code_counts), MIN_CELL_COUNT)
+    if sum(code_counts) <= total:
         return code_counts
     histograms = [
         np.bincount(np.concatenate([compute_codes(feature, rows) for rows in step_rows]))
@@ -39,7 +46,6 @@ def allocate_cells(features: Sequence[FeatureInputs], step_rows: Sequence[FloatA
     ]
     # As many rows again would add about one value for each value that has a single row.
     value_counts = np.array([(item > 0).sum() + (item == 1).sum() for item in histograms])
-    total = max(sum(code_counts) / CODES_PER_CELL, MIN_CELL_COUNT)
     sizes = value_counts * max(total / value_counts.sum(), MIN_CELLS_PER_VALUE)
     sizes = CELL_COUNT_UNIT * np.ceil(sizes / CELL_COUNT_UNIT).astype(np.int64)
     return list(map(int, np.minimum(sizes, code_counts)))
