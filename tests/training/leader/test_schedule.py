@@ -1,3 +1,5 @@
+from itertools import cycle, product
+
 import numpy as np
 import pytest
 
@@ -108,3 +110,17 @@ def test_warm_start_that_comes_to_lack_rows_has_its_whole_length(first_lacking_i
     for round_index in range(9):
         schedule.record_cost_ratio(4 if round_index < first_lacking_index else 1)
         assert not schedule.record_round(round_index, 0.9)
+
+
+@pytest.mark.parametrize("first_phase", [Phase.DESCENT, Phase.REFINEMENT])
+@pytest.mark.parametrize("cost_ratio", [1.2, 2, 4])
+def test_no_periodic_absence_keeps_the_stage_from_ending_on_a_plateau(cost_ratio, first_phase):
+    for period in range(1, 7):
+        for ratios in product((1, cost_ratio), repeat=period):
+            state = ScheduleState(first_phase, 4, length_ratio=cost_ratio)
+            schedule = Schedule(TrainingSettings(), state)
+            for round_index, ratio in enumerate(cycle(ratios)):
+                schedule.record_cost_ratio(min(ratio, state.length_ratio))
+                if schedule.record_round(round_index, 0.9):
+                    break
+            assert round_index < 40, ratios

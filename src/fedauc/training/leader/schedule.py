@@ -41,6 +41,8 @@ PHASE_FRACTION, MIN_PHASE_ROUND_COUNT = 1 / 6, 4
 # A deferred round takes no step. If the job would have fewer other rounds than this, it is repeated
 # on the same base version. Hostile members can defer rounds, so the repetitions have a limit.
 SHORT_JOB_ROUND_COUNT, MAX_REPEATED_ROUND_COUNT = 8, 16
+# Without a limit, a member that misses every second round would keep refinement from ending.
+MAX_RESTORED_WARMUP_COUNT = 2
 
 
 class ScheduleState(msgspec.Struct):
@@ -54,6 +56,7 @@ class ScheduleState(msgspec.Struct):
     length_ratio: float = 1.0  # See `compute_length_ratio`. It is 1 unless rules can follow.
     cost_ratio: float = 1.0  # In the last prompt round.
     has_short_descent: bool = False  # It ended under a cost ratio above 1.
+    restored_warmup_count: int = 0
 
 
 class Schedule:
@@ -113,9 +116,14 @@ class Schedule:
             state.phase, state.aucs = Phase.DESCENT, []
             state.warmup_round_count = MIN_PHASE_ROUND_COUNT
             state.length_ratio, state.has_short_descent = 1.0, False
-        elif state.phase is Phase.REFINEMENT and cost_ratio == 1 < state.cost_ratio:
+        elif (
+            state.phase is Phase.REFINEMENT
+            and cost_ratio == 1 < state.cost_ratio
+            and state.restored_warmup_count < MAX_RESTORED_WARMUP_COUNT
+        ):
             # Screening gets as many rounds before the counts as without a cost ratio.
             state.warmup_round_count = MIN_PHASE_ROUND_COUNT
+            state.restored_warmup_count += 1
         state.cost_ratio = cost_ratio
 
     def record_round(
