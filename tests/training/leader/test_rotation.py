@@ -63,13 +63,16 @@ def ignore_rotation(trainer, broadcast, version):
     return trainer.compute_update(msgspec.msgpack.encode(joined), version)
 
 
-def run_job(round_count=None, create_trainer=None, resumes=False, **settings):
+def run_job(
+    round_count=None, create_trainer=None, resumes=False, two_replica_versions=(), **settings
+):
     results = run_rounds(
         create_consortium(),
         create_settings(**settings),
         create_trainer=create_trainer,
         evaluation_interval=100,
         resumes=resumes,
+        two_replica_versions=two_replica_versions,
     )
     return list(islice(results, round_count))
 
@@ -194,6 +197,22 @@ def test_rotating_attacker_is_named_within_five_rounds_and_stays_named(start_ver
     assert any(member_index in result.snapshot.skipped_members for result in results[:3])
     for result in results[start_version + 4 :]:
         assert [finding.member_index for finding in result.snapshot.findings] == [member_index]
+
+
+@pytest.mark.parametrize("attack", ["ipm@30", "score_extreme"])
+@pytest.mark.parametrize("start_version", [3, 4, 5])
+def test_small_attacker_is_named_within_five_rounds_of_two_replicas(start_version, attack):
+    member_index = SMALL_MEMBERS[0]
+    factory = create_hostile_factory(create_consortium(), [member_index], [attack], start_version)
+    results = run_job(start_version + 5, factory, two_replica_versions=range(start_version, 30))
+    assert results[start_version - 1].snapshot.skipped_members
+    assert member_index in [finding.member_index for finding in results[-1].snapshot.findings]
+
+
+def test_rotation_pauses_after_each_round_without_a_screener_also_across_failovers():
+    results = run_job(7, resumes=True, two_replica_versions=(2, 3))
+    term_counts = [count_small_terms(result)[1] for result in results]
+    assert term_counts == [36, 12, 12, 36, 36, 12, 12]
 
 
 def test_penalties_do_not_decay_while_a_member_is_skipped():

@@ -48,6 +48,7 @@ class RotationState(msgspec.Struct):
     ceiling_limits: tuple[int, int] | None = None
     rotating_bits: bytes = b""  # One bit per member that is not exempt.
     skipped_members: list[int] = []  # Those of the newest round.
+    has_screener: bool = True  # In the newest round.
 
 
 class RotationPlanner:
@@ -64,12 +65,13 @@ class RotationPlanner:
         self._slots = [find_due_members(i, self._member_indexes) for i in range(ROTATION_PERIOD)]
         self._ceiling_limits, self._skipped_members = state.ceiling_limits, state.skipped_members
         self.recently_skipped_members = state.skipped_members  # Of the newest two rounds.
+        self.has_screener = state.has_screener
         bits = np.frombuffer(state.rotating_bits or bytes(len(row_ceilings)), np.uint8)
         self._is_rotating = np.unpackbits(bits)[: len(row_ceilings)].astype(np.bool_)
 
     def create_state(self) -> RotationState:
         bits = np.packbits(self._is_rotating).tobytes()
-        return RotationState(self._ceiling_limits, bits, self._skipped_members)
+        return RotationState(self._ceiling_limits, bits, self._skipped_members, self.has_screener)
 
     def find_small_terms(self) -> Mask:
         """Return [member_count, 2]: whether each term is small enough to be rotated."""
@@ -80,11 +82,12 @@ class RotationPlanner:
     ) -> Rotation | None:
         """Rotate each class that `is_allowed`, if every slot hides its members' rows.
 
-        The result is None for a job with too few members to fill the slots.
+        The result is None for a job with too few members to fill the slots. Without a screener,
+        nothing rotates: large groups already delay the first evidence against a member.
         """
         if len(self._member_indexes) < ROTATION_PERIOD * MIN_SLOT_TERM_COUNT:
             return None
-        limits = np.array(self._ceiling_limits or (0, 0)) * is_allowed
+        limits = np.array(self._ceiling_limits or (0, 0)) * is_allowed * self.has_screener
         is_rotated = self.find_small_terms() & self._is_rotating[:, None]
         rows = participation.list_present_rows() * is_rotated
         for slot_rows in (rows[slot] for slot in self._slots):

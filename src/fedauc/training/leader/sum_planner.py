@@ -185,6 +185,7 @@ class SumPlanner(ABC, Generic[Prepared]):
         """`is_closed` keeps both classes closed. Otherwise, only one that a member dominates."""
         rules, member_indexes = prepared.rules, summaries.member_indexes
         changed_share = self.participation.record_updates(member_indexes, summaries.row_counts)
+        self.rotation.has_screener = has_screener
         class_weights = self.participation.class_weights[member_indexes]
         self._require_enough_rows(summaries, rules.batch_limits)
         deviations = rules.unit_deviations
