@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from fedauc.masking.plan import SumPlan
 from fedauc.trees.columns import FOLD_COUNT
 from tests.rounds.counting_job import ALL_MEMBERS, LARGE_MEMBERS, SMALL_MEMBERS, CountingJob
 from tests.training.regional_merchants import (
@@ -56,3 +57,24 @@ def test_each_fold_has_one_member_set_after_random_restarts_and_absences(job, se
         job.run_round([*LARGE_MEMBERS, *small_members], loses_version=generator.random() < 0.4)
     assert job.system.get_status().job.state == "running"
     assert [len(set(job.openings[index])) for index in range(FOLD_COUNT)] == [1] * FOLD_COUNT
+
+
+def run_closed_round(job, monkeypatch, loses_version=False):
+    """The sum is planned as open, and the screener then finds too little noise in it."""
+    with monkeypatch.context() as patch:
+        patch.setattr(SumPlan, "close_unprotected_classes", lambda plan, levels: 0 * levels)
+        job.run_round(ALL_MEMBERS, loses_version)
+
+
+@pytest.mark.parametrize("loses_version", [False, True])
+def test_sum_that_screening_closes_requires_no_member_later(job, monkeypatch, loses_version):
+    run_closed_round(job, monkeypatch, loses_version)
+    job.run_round(ALL_MEMBERS[:-1])
+    assert job.openings == {0: [ALL_MEMBERS[:-1]]}
+
+
+def test_closed_repetition_still_requires_the_members_of_the_lost_sum(job, monkeypatch):
+    job.run_round(ALL_MEMBERS, loses_version=True)
+    run_closed_round(job, monkeypatch)
+    job.run_round(ALL_MEMBERS[:-1])
+    assert job.openings == {0: [ALL_MEMBERS]}

@@ -136,12 +136,13 @@ class JobLeader(EpochLeader):
 
     def _announce_count(self, fold_index: int | None, plan: SumPlan) -> Steps[None]:
         """Commit the members of a fold's first sum, because its version may never commit."""
-        if fold_index is None or not plan.base_weights.any():
-            return
-        if not self._list_counted_members(fold_index):
-            member_indexes = plan.member_indexes.tolist()
+        if fold_index is not None and plan.base_weights.any():
+            yield from self._commit_counted_members(fold_index, plan.member_indexes.tolist())
+
+    def _commit_counted_members(self, fold_index: int, member_indexes: list[int]) -> Steps[None]:
+        if self._list_counted_members(fold_index) != member_indexes:
             self._propose_record(CountAnnounced(self._job.job_id, fold_index, member_indexes))
-        while not self._list_counted_members(fold_index):
+        while self._list_counted_members(fold_index) != member_indexes:
             yield math.inf
 
     def _propose_iterate(self, snapshot: Snapshot) -> None:
@@ -165,8 +166,12 @@ class JobLeader(EpochLeader):
         generator = create_secret_generator(environment)
         while self._prepared is None:
             yield math.inf
-        announce = partial(self._announce_count, self._prepared[0].fold_index)
+        fold_index = self._prepared[0].fold_index
+        is_announced = bool(self._list_counted_members(fold_index))
+        announce = partial(self._announce_count, None if is_announced else fold_index)
         opened, updates, masking = yield from self._round.run(*self._prepared, generator, announce)
+        if fold_index is not None and not is_announced and not any(masking.levels):
+            yield from self._commit_counted_members(fold_index, [])  # Nothing was opened.
         snapshot = yield from self._driver.apply_sum(opened, timer)
         self.participation.select_deferred_members(snapshot.is_waiting_round)
         if not (snapshot.is_final or snapshot.is_repeated) and self._epochs.successor_id is None:

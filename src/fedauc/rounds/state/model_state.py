@@ -261,7 +261,7 @@ class ModelState(msgspec.Struct):
                 self.evaluated.update({update.member_index: update for update in record.updates})
                 self._end_job(state="finished", evaluation=summarize_result(record.result))
             case CountAnnounced() if running_job and running_job.job_id == record.job_id:
-                job_state.counted_members.setdefault(record.fold_index, record.member_indexes)
+                job_state.counted_members[record.fold_index] = record.member_indexes
             case RoundRepeated():
                 self._require_running_job(record.attempt.job_id)
                 job_state.repetition_index = self.applied_index

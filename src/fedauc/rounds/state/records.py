@@ -203,7 +203,10 @@ class RoundRepeated(BaseRecord, frozen=True):
 
 
 class CountAnnounced(BaseRecord, frozen=True):
-    """Precedes the first opening of a fold's counts. Any other opening has the same members."""
+    """Precedes the first opening of a fold's counts. Any other opening has the same members.
+
+    Without members, it withdraws the announcement of a sum that screening left closed.
+    """
 
     job_id: int
     fold_index: int

@@ -83,8 +83,16 @@ class PayloadChecker:
         self._is_waiting_round = snapshot.is_waiting_round
         self._violations = violations
         self._suspects, self._has_closed_count = SuspectTracker(), False
-        self.counted_members: dict[int, list[int]] = {}  # By fold index, as the log announced.
+        self._counted_members: dict[int, list[int]] = {}  # By fold index, as the log announced.
+        self._opened_folds: set[int] = set()
         self._pool: dict[int, NDArray[np.int64]] = {}  # Each entry's scoring version, newest first.
+
+    def add_announcement(self, fold_index: int, member_indexes: list[int]) -> None:
+        """Only an empty list withdraws an announcement, and only before a version has opened it."""
+        if member_indexes:
+            self._counted_members.setdefault(fold_index, member_indexes)
+        elif fold_index not in self._opened_folds:
+            self._counted_members.pop(fold_index, None)
 
     def check_version(
         self,
@@ -139,8 +147,9 @@ class PayloadChecker:
         """Return whether the round counts a fold, and has a reason to leave its sum closed."""
         if (fold_index := _read_fold_index(self._broadcast)) is None:
             return False
-        counted_members = self.counted_members.get(fold_index, [])
+        counted_members = self._counted_members.get(fold_index, [])
         if any(record.masking.levels):
+            self._opened_folds.add(fold_index)
             if counted_members != member_indexes:
                 detail = f"opens fold {fold_index} with other members than the log announced"
                 self._add_violation("coefficients", record, detail)
