@@ -1,6 +1,7 @@
 """A member that cannot write its files keeps its records across a restart."""
 
 import json
+import os
 
 import numpy as np
 import pytest
@@ -67,3 +68,11 @@ def test_reserve_never_grows_and_ignores_a_torn_entry(tmp_path):
     assert path.stat().st_size == 100 <= 512 * path.stat().st_blocks
     path.write_bytes(path.read_bytes()[:60] + bytes(40))
     assert ReserveFile(path, 100).entries == [bytes(30)]
+
+
+def test_sparse_copy_of_a_reserve_is_allocated_again(tmp_path):
+    path, byte_count = tmp_path / "reserve", 1 << 20
+    ReserveFile(path, 100).append_entry(b"entry")
+    os.truncate(path, byte_count)
+    assert ReserveFile(path, byte_count).entries == [b"entry"]
+    assert path.stat().st_size == byte_count <= 512 * path.stat().st_blocks

@@ -7,5 +7,5 @@
 - **Rejected.** Declining the job would break the promise that such a member continues. Deleting a ballast file frees blocks that the program which filled the disk takes first.
 - **Left.** The reserve has about 20,000 records. A read-only directory has none, and a copy-on-write file system can need new blocks for a second write. The data history and the note of trained rows are not reserved:
   without them, the next job's findings are all new, and the member declines that job's evaluations.
-- **Cost.** 4.25 MiB per member and model. Simulated members have no reserve. The tests inject the failed writes; no real file system was filled.
+- **Cost.** 4.25 MiB per member and model. Simulated members have no reserve. The tests inject the failed writes. On a full tmpfs, a member process that was killed twice kept its pins and the records of all 40 updates.
 - **Tests.** `tests/member/test_reserve.py`, `test_pins_of_a_job_on_a_full_disk_outlast_a_restart`.

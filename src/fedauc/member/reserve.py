@@ -16,6 +16,7 @@ from fedauc.files import replace_file
 
 RESERVE_DIRECTORY = "reserve"
 _HEADER = struct.Struct("<II")
+_STAT_BLOCK_BYTES = 512
 
 
 class ReserveFile:
@@ -28,11 +29,13 @@ class ReserveFile:
             self._decode_entries(path.read_bytes())
 
     def allocate_blocks(self) -> None:
-        """Create the file if that has not been possible yet."""
+        """Create a missing file, or allocate the holes of a sparse one, such as a restored copy."""
         with suppress(OSError):
             if self._byte_count and not self._path.exists():
-                with replace_file(self._path, is_private=True) as path, path.open("wb") as file:
-                    os.posix_fallocate(file.fileno(), 0, self._byte_count)
+                with replace_file(self._path, is_private=True) as path:
+                    self._allocate_file(path)
+            elif self._path.stat().st_blocks * _STAT_BLOCK_BYTES < self._byte_count:
+                self._allocate_file(self._path)
 
     def append_entry(self, entry: bytes) -> bool:
         """Return whether `entry` is synced to disk."""
@@ -45,6 +48,10 @@ class ReserveFile:
     def clear_entries(self) -> None:
         if self.entries and self._write_bytes(0, bytes(self._end)):
             self._end, self.entries = 0, []
+
+    def _allocate_file(self, path: Path) -> None:
+        with path.open("r+b") as file:
+            os.posix_fallocate(file.fileno(), 0, self._byte_count)
 
     def _decode_entries(self, data: bytes) -> None:
         while (start := self._end + _HEADER.size) <= len(data):
