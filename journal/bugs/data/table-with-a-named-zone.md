@@ -7,5 +7,6 @@
   So the table's days, stored rules and older members are unchanged.
 - **Rejected.** A fixed offset as the zone of a table with `-0500 EST`. After the next change of daylight saving time, the inherited rule would differ by an hour from members of 0.5.0 that agree with the table today.
   That case, and a table that names several zones, stay a known issue.
+- **Left.** A warm start keeps the zone. After a table changed from New York to UTC, a member of 0.5.0 with UTC selected other rows than the newer members, and got the finding `shared_rows`.
 - **Cost.** A member of such a job needs the system's time zone database. Without it, its files are refused with that reason.
 - **Tests.** `test_table_with_a_named_zone_reserves_the_same_rows_of_a_member_in_any_zone`, `test_every_instant_has_its_day_in_the_time_zone`.

@@ -48,6 +48,9 @@ These are AUC losses against all honest, on the seeds 1 and 31, with `count_infl
 
 **Cost.** The last attack now keeps its whole weight, and stays within the margin of .009. The one above it is near the margin of .017, and exceeded it once.
 
+An independent model tester repeated that attack with `fedauc simulate`, on one member of 96 with 9.5% of the fraud rows. Nine runs had strengths from 0.14 to 0.5, in every round or in one of two, three or five.
+They lost .0010 to .0063, and none excluded the member. Three members that took turns with `leaf_noise@0.8` lost about .002.
+
 ## What failed
 
 | Option | Result |
