@@ -10,6 +10,7 @@ from fedauc.protocol.job import JobSpec
 from fedauc.rounds.messages.environment import LinkObserver
 from fedauc.rounds.policy.quorum import Quorum
 from fedauc.rounds.policy.timing import RoundTimer
+from fedauc.training.leader.rotation_planner import RotationPlanner
 from fedauc.training.leader.trainer import RoundTrainer
 from tests.rounds.harness import System
 
@@ -138,3 +139,21 @@ def test_members_that_delay_and_reconnect_at_random_stay_within_the_waiting_boun
                     member.send_update()
             system.send_updates([m.index for m in system.members[4:] if m.session.get_task()])
             system.run_until_idle(STEP_SECONDS)
+
+
+@pytest.mark.parametrize("upload_seconds", [0.5, 2, 5])
+def test_members_without_a_due_term_do_not_end_the_round_between_uploads(
+    monkeypatch, upload_seconds
+):
+    def compute_weight_factors(planner, rotation, round_index):
+        return np.array([[round_index == 0] * 2] * 3 + [[1, 1]] * 3, np.int64)
+
+    monkeypatch.setattr(RotationPlanner, "compute_weight_factors", compute_weight_factors)
+    system = start_second_round()
+    system.send_updates([0, 1, 2])
+    system.run_until_idle(upload_seconds)
+    system.send_updates([3])  # It completes the quorum.
+    system.run_until_idle(0.9 * upload_seconds)
+    assert len(system.list_records()) == 1
+    system.send_updates([4, 5])
+    assert system.list_participants()[1] == [0, 1, 2, 3, 4, 5]

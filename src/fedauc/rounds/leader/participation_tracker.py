@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Iterable
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedauc.masking.plan import Integers
 from fedauc.protocol.member_messages import Decline
@@ -92,6 +93,11 @@ class ParticipationTracker:
     def record_rows_loaded(self, name: str, job_id: int) -> None:
         if job_id == self._job.job_id and name in self._job.members:
             self._timer.record_rows_loaded(self._job.members[name], self._get_time())
+
+    def record_due_terms(self, is_due: NDArray[np.bool_] | bool) -> None:
+        """`is_due` is that of the open round's `SumRequest`."""
+        shape = len(self._is_connected), 2
+        self._timer.omits_terms[:] = ~np.broadcast_to(is_due, shape).all(axis=1)
 
     def record_answers(self, member_indexes: list[int]) -> None:
         """The members have sent updates, whether or not these will count."""

@@ -87,6 +87,7 @@ class SumRound:
         No replica can open the sum before the steps of `record_plan` have ended.
         """
         environment, timer = self._environment, self.timer
+        self._context.participation.record_due_terms(request.is_due)
         self.announcement = OpenRound(self._round_id, request.vectors)
         environment.broadcast_message(self.announcement)
         timer.record_phase("prepare")

@@ -205,12 +205,13 @@ class RoundTimer:
     ) -> None:
         member_count = len(quorum.is_member)
         self.is_deferred = np.zeros(member_count, np.bool_)  # Does not receive the round's model.
+        self.omits_terms = np.zeros(member_count, np.bool_)  # In the newest announced round.
         self._timeouts, self._quorum = create_timeouts(spec, job_start_time), quorum
         self._link, self._times = link, MemberTimes(member_count)
         self._has_connected = np.zeros(member_count, np.bool_)
         self._progress, self._proposal_time = RoundProgress(now, False), math.inf
         self.newest_quorum_seconds = 0.0  # Of the newest round that has had a quorum.
-        self._delays: list[Seconds] = []  # Of each member's first answer in the open round.
+        self._delays: list[Seconds] = []  # Of each first answer in the open round with all terms.
         self._has_answered = np.zeros(member_count, np.bool_)
         self._prompt_seconds = self._timeouts.straggler_seconds  # What the last round allowed.
 
@@ -275,10 +276,11 @@ class RoundTimer:
 
     def record_answers(self, member_indexes: Sequence[int], now: float) -> None:
         indexes = np.array(member_indexes, np.int64)
-        # One member's repeated answers must not decide the median delay.
-        is_repeated, self._has_answered[indexes] = self._has_answered[indexes], True
-        self._times.record_answers(indexes[is_repeated], now)
-        self._delays.append(self._times.record_answers(indexes[~is_repeated], now))
+        # Neither one member's repeated answers nor those without an upload may decide the median.
+        is_sample = ~(self._has_answered[indexes] | self.omits_terms[indexes])
+        self._has_answered[indexes] = True
+        self._times.record_answers(indexes[~is_sample], now)
+        self._delays.append(self._times.record_answers(indexes[is_sample], now))
         self._progress.answer_time = now
 
     def compute_close_time(self, is_awaited: Mask, is_connected: Mask, now: float) -> float:
