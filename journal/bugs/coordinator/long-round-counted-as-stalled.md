@@ -6,8 +6,8 @@
 
 **Cause.** A job counted as stalled after 45 s without a version. A counting round of 27 s exceeds that after one new epoch. Any member that was redialing the leader then sufficed for a handover.
 
-**Fix.** The 45 s pause while members' transfers have recently waited for the link for seconds.
+**Fix.** Time counts only a quarter while members' transfers have recently waited for the link for seconds. At first it [did not count at all](busy-link-hid-a-stall.md).
 
-**Cost.** After such transfers end, a handover for a stalled job comes up to 15 s later. One for a majority of the members, or for the quorum, does not change.
+**Cost.** A handover for a stalled job comes after up to 180 s. One for a majority of the members, or for the quorum, does not change.
 
 **Test.** `test_round_that_fills_the_link_is_not_stalled`.

@@ -74,6 +74,13 @@ def test_round_that_fills_the_link_is_not_stalled():
     assert run_intervals(replicas, members, 2 * STALLED_INTERVALS) == [True, False]
 
 
+def test_link_that_another_model_fills_does_not_hide_a_stall():
+    replicas, members = create_replicas(lambda bits: bits.bit_count() >= 4), ["abcd", "abcde"]
+    replicas[0]._is_link_slow = lambda: True
+    assert run_intervals(replicas, members, 4 * STALLED_INTERVALS) == [False, False]
+    assert run_intervals(replicas, members) == [True, False]
+
+
 def test_members_of_a_worker_without_a_roster_count_at_a_peer():
     """A restarted replica has no roster until a leader recovers it."""
 

@@ -11,7 +11,8 @@ need cannot cause a handover, and the peer can never be unreachable by the same 
 A connected member may send no update, so a quorum of connections can fail to commit. A replica is
 therefore also unreachable if some job has long had no version, and a peer hears all of its members
 and more. Hostile members can provoke that during a long round, so each election doubles the wait.
-It pauses while members' transfers fill the link, because a handover would only repeat them.
+It is longer while members' transfers fill the link, because a handover would only repeat them. It
+still ends, because those transfers may belong to another model.
 """
 
 from collections import deque
@@ -31,6 +32,7 @@ REPORT_LIFETIME_INTERVALS = 6
 UNREACHABLE_INTERVALS = 8  # Above the lifetime, so that one report never suffices.
 RECENT_INTERVALS = 2
 STALLED_INTERVALS = 180  # 45 s, above the default wait for members to load and to answer.
+SLOW_LINK_INTERVAL_WEIGHT = 0.25  # Of an interval in which members' transfers fill the link.
 SILENT_INTERVALS = 5  # Above the age of a peer's recent bytes when its report arrives.
 
 
@@ -85,7 +87,8 @@ class Health:
         self._heard_history = deque([-1], SILENT_INTERVALS)  # This replica's bit sets.
         self._unreachable_intervals = 0
         self._reason = ""
-        self._job_id = self._version = self._term = self._idle_intervals = 0
+        self._job_id = self._version = self._term = 0
+        self._idle_intervals = 0.0
         self._stalled_intervals = STALLED_INTERVALS
 
     def describe_unreachability(self) -> str:
@@ -118,7 +121,7 @@ class Health:
             report.age_intervals += 1
             if report.age_intervals > REPORT_LIFETIME_INTERVALS:
                 del self._reports[peer_id]
-        self._idle_intervals += not self._is_link_slow()
+        self._idle_intervals += SLOW_LINK_INTERVAL_WEIGHT if self._is_link_slow() else 1
         if own_bits is None:
             return
         self._broadcast(own_bits.encode_bits())
