@@ -11,9 +11,10 @@ from fedauc.evaluation.counts import count_rows
 from fedauc.evaluation.figures import compute_figures
 from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask, Layout
 from fedauc.protocol.member_messages import Assignment, RoundModel
-from fedauc.protocol.operator_messages import SubmitEvaluation
+from fedauc.protocol.operator_messages import Job, SubmitEvaluation
 from fedauc.replication.contract.interface import EntryUnavailableError
 from fedauc.rounds.leader.evaluation_submission import create_evaluation_record
+from fedauc.rounds.policy.quorum import CLASS_NAMES
 from fedauc.rounds.state.records import EvaluationCommitted, decode_record
 from fedauc.training.contract.payload import LocalUpdate
 from testing.count_sums import create_rows, get_counts
@@ -58,15 +59,19 @@ class EvaluationWorkload(SystemWorkload):
             statuses = [member.status for member in record.result.members]
             counts["excluded from an evaluation"] += "excluded" in statuses
 
-    def _is_expected_failure(self, reason: str) -> bool:
+    def _is_expected_failure(self, job: Job) -> bool:
         """A result must be refused if it adds only the member that an earlier result excluded."""
         records = (decode_record(entry.data) for entry in self._cluster.checker.committed)
+        ceilings = {item.name: item.row_ceilings for item in self._consortium.enrollments}
         return any(
-            f"those of job {record.job_id} by" in reason and f"rows of {member.name};" in reason
+            f"those of job {record.job_id} by only {row_count} {class_name} rows ({member.name}), "
+            f"and a difference of the results could reveal the rows of {member.name};" in job.reason
             for record in records
             if isinstance(record, EvaluationCommitted)
+            if record.job_id < job.job_id and record.result.version == job.evaluated_version
             for member in record.result.members
             if member.status == "excluded"
+            for class_name, row_count in zip(CLASS_NAMES, ceilings[member.name] or (), strict=True)
         )
 
     def _compute_update(

@@ -9,7 +9,7 @@ from contextlib import suppress
 from functools import partial
 
 from fedauc.protocol.member_messages import WorkerHost
-from fedauc.protocol.operator_messages import AnnounceJob
+from fedauc.protocol.operator_messages import AnnounceJob, Job
 from fedauc.replication.contract.interface import EntryUnavailableError
 from fedauc.rounds.state.records import (
     ChunkStored,
@@ -136,13 +136,13 @@ class SystemWorkload:
         ):
             raise ViolationError("the replicas' states differ")
         for job in models[0].jobs:
-            if job.state == "failed" and not self._is_expected_failure(job.reason):
+            if job.state == "failed" and not self._is_expected_failure(job):
                 raise ViolationError(f"job {job.job_id} failed: {job.reason}")
             self._cluster.counts[f"job {job.state}"] += 1
         self._cluster.counts["manual promotion"] += len(models[0].manual_promotions)
         self._cluster.counts["version"] += models[0].version
 
-    def _is_expected_failure(self, reason: str) -> bool:
+    def _is_expected_failure(self, job: Job) -> bool:
         return False
 
     def _have_members_seen_the_end(self) -> bool:
