@@ -18,8 +18,8 @@ FIXED_SETTINGS = "learning_rate", "regularization", "min_sum_rows", "max_score_a
 # These follow docs/design/threat-model.md and docs/reference/known-issues.md.
 MARGIN_LIMITS = (
     "These figures are measured with simulated attacks, and not proven. Known attacks by members "
-    "with up to 30% of a class exceed the published margin relative to an all-honest job. No "
-    "margin covers a backdoor that keeps the AUC."
+    "with up to 30% of a class exceed the published margins. No margin covers a backdoor that "
+    "keeps the AUC."
 )
 
 

@@ -1,0 +1,34 @@
+# A flipped count can pass screening, and shared cells increase its cost (open)
+
+- **Found by:** an independent model tester of the shared cells, on real processes.
+- **Symptom:** one of four members with about a quarter of the rows each sends `sign_flip@4` in the first counting round, and is otherwise honest. In some jobs it keeps its whole weight.
+  With 20 members and 6,000 reference fraud rows, 1 of 32 real jobs then had an AUC of .9347. In process, an all-honest job has .9695, and one without that member .9668.
+  That exceeds both margins of a large set, .017 and .014.
+- **The first report** was 3 escapes in 9 jobs and a loss of .04, against 1 in 9 and .006 before the shared cells (c61e260f). More seeds show no difference in the rate.
+  That table's weak network has had a cell for each code since f4034fcc. Both commits now have 2 escapes in 20 real jobs on it, and lose .006.
+
+The figures are in process, with 33 rounds, about 165,000 fraud rows and 40,000 merchants. Each cell gives the escapes per seeds, and their loss against an all-honest job.
+
+| Table, and its all-honest AUC | Cells per code at 89fb37d5 | c61e260f | 89fb37d5 |
+|---|---|---|---|
+| 6 members, .846 | 1 | 2 of 60; .007 | 1 of 60; .006 |
+| The same, with shared cells forced | .33 | | 5 of 60; .036 to .041 |
+| 6 members, .903 | .6 | 3 of 60; .004 | 4 of 60; .008 to .014 |
+| 6 members, .950 | .33 | 9 of 60; .002 | 7 of 60; .013 |
+| 20 members, .903 | .6 | | 5 of 60; .011 to .013 |
+| 20 members, .981 | .35 | | 0 of 25 |
+| 20 members, .970, with 95% of the fraud at 8,000 merchants | .35 | 3 of 45; .020 | 3 of 47; .035 |
+| The same, `sign_flip@3` | .35 | | 5 of 40; .026 |
+| The same, `sign_flip@2` | .35 | | 6 of 34; .014 |
+| The same, `sign_flip@1` | .35 | | 5 of 5; .004 |
+| 20 members, .904, of which the 19 honest ones are equal | .6 | | 0 of 27 |
+
+- **Cause:** two parts.
+  - The correlation screen has one round and 11 random vectors for a count, and later rounds cannot correct that sum. The escapes occurred only beside other large members. Their z-scores were not examined.
+  - The flipped fold's totals are near zero or negative: -14,000 fraud rows, against 68,000 in the others. With a cell for each code, the estimate is the folds' mean. With shared cells,
+    `_divide_cells` starts from each code's least cell and uses ratios of clipped cells, which probably lets one such fold distort all estimates. The coarser columns are not the cause: exact ones gave .9378 for .9370.
+- **Rejected:**
+  - Skipping a fold whose total is negative. It restored one job from .9370 to .9491, of .9498. But a factor of 3 or less leaves the expected total positive, and an attacker can keep any total.
+  - A tighter limit on the totals, or scaling the folds to equal totals. Equal rows share a fold, so either can change honest jobs. Neither was measured.
+- **Left to try:** comparing the three folds' tables with each other before the columns are built, and dropping one that disagrees with both others.
+- **Test:** the expected failure in `tests/known_issues/test_flipped_counts.py`, which loses .027.
