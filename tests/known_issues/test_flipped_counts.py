@@ -15,7 +15,7 @@ from testing.in_process import load_consortium, run_rounds
 from tests.training.regional_merchants import NETWORK_ROUND_COUNT, SETTINGS
 
 CLASS_ROW_COUNTS = [12_000] * 4 + [150] * 16  # By member index.
-LARGE_SET_MARGIN = 0.017
+MAX_AUC_LOSS = 0.004  # Of a job that skips a fold.
 
 
 def create_table(seed, class_row_count):
@@ -28,12 +28,17 @@ def create_table(seed, class_row_count):
     return pa.table({"amount": amounts, "merchant": names, "label": labels})
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="screening misses some flips, and no count repeats"
+UNCHECKED_FOLDS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only folds of shared cells are compared"
 )
-def test_large_member_that_flips_one_count_stays_within_the_margin(tmp_path, monkeypatch):
+
+
+@pytest.mark.parametrize("has_shared_cells", [True, pytest.param(False, marks=UNCHECKED_FOLDS)])
+def test_flipped_count_costs_no_more_than_a_skipped_one(tmp_path, monkeypatch, has_shared_cells):
     monkeypatch.setattr(counted_values, "MIN_FRAUD_CEILING", 0)
-    monkeypatch.setattr(count_tables, "MIN_CELL_COUNT", 0)  # Codes share cells, as in a large job.
+    if has_shared_cells:
+        monkeypatch.setattr(count_tables, "MIN_CELL_COUNT", 0)
+        monkeypatch.setattr(count_tables, "MAX_UNSHARED_AUC", -1)  # Also with a weak network.
     (tmp_path / "members").mkdir()
     pq.write_table(create_table([0], 11_000), tmp_path / "holdout.parquet")
     for index, row_count in enumerate(CLASS_ROW_COUNTS):
@@ -49,4 +54,6 @@ def test_large_member_that_flips_one_count_stays_within_the_margin(tmp_path, mon
         *_, first_count = islice(results, NETWORK_ROUND_COUNT + 1)
         if first_count.snapshot.multipliers[1] == max(first_count.snapshot.multipliers):
             *_, attacked = results
-            assert attacked.metrics.auc >= honest.metrics.auc - LARGE_SET_MARGIN, f"seed {seed}"
+            assert attacked.metrics.auc >= honest.metrics.auc - MAX_AUC_LOSS, f"seed {seed}"
+            return
+    pytest.fail("screening detected the flip with every seed")

@@ -14,6 +14,7 @@ from fedauc.trees.count_tables import (
     compute_cells,
     estimate_counts,
     estimate_fold_counts,
+    find_consistent_folds,
 )
 from fedauc.trees.ensemble import encode_ensemble
 from fedauc.trees.grower import apply_sums, skip_fold, start_growth
@@ -184,3 +185,17 @@ def test_counts_that_release_0_5_0_started_keep_a_cell_for_each_code(monkeypatch
     step_rows = list(map(ScoredRows, class_rows, list_zero_scores(class_rows)))
     growth = apply_sums(state, last.request, step_rows, last.means, (STEP_ROW_COUNT,) * 2)
     assert growth.increment.columns == last.growth.increment.columns
+
+
+@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("kept_share", [1, 0.9, 0.2, 0, -0.5])
+def test_only_a_fold_that_lacks_most_of_its_rows_is_inconsistent(seed, kept_share):
+    generator = np.random.default_rng(seed)
+    cells = compute_cells(FEATURES[1], int(generator.integers(1000, 2000)))
+    means = generator.permutation(1 / np.arange(10, cells.shape[1] + 10))
+    means *= generator.uniform(2e4, 1e5) / means.sum()
+    sums = np.array([np.bincount(row, generator.poisson(means)) for row in cells], float)
+    sums[false_index := seed % FOLD_COUNT] *= kept_share
+    sums += generator.normal(size=sums.shape)
+    is_consistent = find_consistent_folds(sums, cells, estimate_counts(sums, cells, 3**0.5))
+    assert np.flatnonzero(~is_consistent).tolist() == [false_index] * (kept_share < 0.5)

@@ -1,4 +1,4 @@
-# A flipped count can pass screening, and shared cells increase its cost (open)
+# A flipped count can pass screening, and shared cells increased its cost (partly open)
 
 - **Found by:** an independent model tester of the shared cells, on real processes.
 - **Symptom:** one of four members with about a quarter of the rows each sends `sign_flip@4` in the first counting round, and is otherwise honest. In some jobs it keeps its whole weight.
@@ -30,5 +30,17 @@ The figures are in process, with 33 rounds, about 165,000 fraud rows and 40,000 
 - **Rejected:**
   - Skipping a fold whose total is negative. It restored one job from .9370 to .9491, of .9498. But a factor of 3 or less leaves the expected total positive, and an attacker can keep any total.
   - A tighter limit on the totals, or scaling the folds to equal totals. Equal rows share a fold, so either can change honest jobs. Neither was measured.
-- **Left to try:** comparing the three folds' tables with each other before the columns are built, and dropping one that disagrees with both others.
-- **Test:** the expected failure in `tests/known_issues/test_flipped_counts.py`, which loses .027.
+- **Fix, for shared cells.** A fold's *overlap* is the share of the other two folds' prediction that its own table contains, cell by cell. If one fold's overlap is under 0.7 of the median in either class,
+  the feature's counts skip it. Mass that an attacker moves to other cells does not restore the overlap. Jobs without such a fold are bit-identical.
+
+| The test's table; all honest, .9764 | Overlaps of the fraud class | AUC of two escapes |
+|---|---|---|
+| `sign_flip@4` | .22, .46, .47 | .9757, .9759; it lost .027 before |
+| `sign_flip@3` | .27, .55, .55 | .9757, .9760 |
+| `sign_flip@2` | .35, .65, .66 | .9758, .9755 |
+| `sign_flip@1` | .48, .75, .75 | .9761, .9754 |
+| `card_window-900k`, all honest: merchants; the least equal of six features | .52, .53, .52; .90, .77, .85 | |
+
+- **Not checked.** The other tables above, real processes, attacks that know this rule, and two false folds. No independent tester has seen the fix.
+- **Still open:** tables with a cell for each code, as before the shared cells. The test's table loses .013 there. Small jobs' tables are mostly noise, so the rule needs its own measurements for them.
+- **Test:** `tests/known_issues/test_flipped_counts.py`, which is an expected failure without shared cells, and `tests/trees/test_count_tables.py`.

@@ -25,6 +25,8 @@ MIN_CELLS_PER_VALUE = 2  # Of the values in the step rows.
 CELL_COUNT_UNIT = 255  # Members receive a table's size, so it shows only a rough count of values.
 ITERATION_COUNT = 4
 MIN_CELL_DEVIATIONS = 0.3  # Of the noise. It is added to each cell, so that no share is zero.
+# Of the median fold's overlap. See journal/bugs/screening/flipped-count-passes-screening.md.
+MIN_OVERLAP_RATIO = 0.7
 ALL_FOLDS = np.ones(FOLD_COUNT, np.bool_)
 
 Array = NDArray[np.float64]
@@ -86,6 +88,19 @@ def estimate_fold_counts(sums: Array, cells: Cells, counts: Array) -> Array:
     for fold_sums, fold_cells, values in zip(sums, cells, fold_counts, strict=True):
         values += (fold_sums - np.bincount(fold_cells, values, len(fold_sums)))[fold_cells]
     return fold_counts
+
+
+def find_consistent_folds(sums: Array, cells: Cells, counts: Array) -> NDArray[np.bool_]:
+    """Mark each fold, unless it lacks far more than the others of the rows that they predict.
+
+    The division of shared cells trusts each code's least cell, so one false table would spoil all
+    estimates. Folds are random thirds of the rows, so true tables have nearly equal overlaps.
+    """
+    overlaps = np.zeros(FOLD_COUNT)
+    for index, table in enumerate(sums):
+        predicted = np.bincount(cells[index], counts[index].clip(0) / FOLD_COUNT, len(table))
+        overlaps[index] = np.minimum(table.clip(0), predicted).sum() / (predicted.sum() + 1e-9)
+    return np.asarray(overlaps >= MIN_OVERLAP_RATIO * np.median(overlaps))
 
 
 def _divide_cells(sums: Array, cells: Cells, floor: float) -> Array:
