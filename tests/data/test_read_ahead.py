@@ -1,7 +1,9 @@
 from concurrent.futures import ThreadPoolExecutor
+from threading import Event
 
 import pytest
 
+from fedauc.client.scoring.parallel import map_on_threads
 from fedauc.data.read_ahead import prefetch_items, submit_ahead
 
 
@@ -17,3 +19,28 @@ def test_error_of_the_source_follows_the_earlier_results(ahead_count, wrap_items
         for _, future in submit_ahead(executor, str, wrap_items(read_items()), ahead_count):
             results.append(future.result())
     assert results == list("01234")
+
+
+@pytest.mark.parametrize(
+    "map_items",
+    [
+        lambda function: prefetch_items(map(function, range(3))),
+        lambda function: map_on_threads(function, range(3), 1),
+    ],
+)
+def test_closing_a_generator_joins_no_thread(map_items):
+    """A join deadlocks if the garbage collector closes the generator in a starting thread."""
+    has_started, is_released, has_ended = Event(), Event(), Event()
+
+    def block_second_item(item):
+        if item == 1:
+            has_started.set()
+            is_released.wait(20)
+            has_ended.set()
+        return item
+
+    next(results := map_items(block_second_item))
+    has_started.wait()
+    results.close()
+    assert not has_ended.is_set()
+    is_released.set()

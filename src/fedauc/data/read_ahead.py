@@ -3,10 +3,27 @@
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from typing import TypeVar
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+
+
+@contextmanager
+def open_generator_executor(thread_count: int, name: str = "") -> Iterator[Executor]:
+    """Yield an executor for a generator. Closing that generator early joins no thread.
+
+    The garbage collector can close it in any thread, also one that holds a lock which a join needs.
+    """
+    executor, is_abandoned = ThreadPoolExecutor(thread_count, name), False
+    try:
+        yield executor
+    except GeneratorExit:
+        is_abandoned = True
+        raise
+    finally:
+        executor.shutdown(wait=not is_abandoned, cancel_futures=is_abandoned)
 
 
 def submit_ahead(
@@ -30,7 +47,7 @@ def submit_ahead(
 
 def prefetch_items(items: Iterator[Item]) -> Iterator[Item]:
     """Yield `items`, which must not include None. A thread computes the next one meanwhile."""
-    with ThreadPoolExecutor(1) as executor:
+    with open_generator_executor(1) as executor:
         future = executor.submit(next, items, None)
         while (item := future.result()) is not None:
             future = executor.submit(next, items, None)

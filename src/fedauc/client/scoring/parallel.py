@@ -3,21 +3,20 @@
 import multiprocessing
 import signal
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 from queue import SimpleQueue
 from typing import cast
 
-from fedauc.data.read_ahead import Item, Result, submit_ahead
+from fedauc.data.read_ahead import Item, Result, open_generator_executor, submit_ahead
 from fedauc.errors import FedaucError, describe_exit
 
 
 def map_on_threads(
     function: Callable[[Item], Result], items: Iterable[Item], worker_count: int
 ) -> Iterator[tuple[Item, Result]]:
-    with ThreadPoolExecutor(worker_count) as executor:
+    with open_generator_executor(worker_count) as executor:
         for item, future in submit_ahead(executor, function, items, worker_count):
             yield item, future.result()
 

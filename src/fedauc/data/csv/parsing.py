@@ -4,7 +4,6 @@ Arrow's streaming reader parses on one thread, so each chunk is a call of its ow
 """
 
 from collections.abc import Collection, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from itertools import zip_longest
 
@@ -18,7 +17,7 @@ from fedauc.data.csv.layout import CsvLayout
 from fedauc.data.csv.quoting import Rows
 from fedauc.data.csv.text import find_invalid_byte
 from fedauc.data.errors import DataError
-from fedauc.data.read_ahead import prefetch_items, submit_ahead
+from fedauc.data.read_ahead import open_generator_executor, prefetch_items, submit_ahead
 
 CHUNK_BYTES = 1 << 22
 # Arrow converts a block column by column, which is twice as fast if it stays in the L2 cache.
@@ -53,7 +52,7 @@ class CsvParser:
         chunks = read_chunks(self.path, self.layout, min(max_chunk_bytes, CHUNK_BYTES))
         if thread_count > 1:  # Finding the rows takes as long as sampling them.
             chunks = prefetch_items(chunks)
-        with ThreadPoolExecutor(thread_count) as executor:
+        with open_generator_executor(thread_count) as executor:
             for _, future in submit_ahead(executor, self._parse_chunk, chunks, thread_count):
                 yield future.result()
 

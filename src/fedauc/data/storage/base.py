@@ -6,7 +6,6 @@ A listing is complete, or it raises `StorageError`. It never returns a part of t
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,6 +15,7 @@ import pyarrow as pa
 from xxhash import xxh3_128
 
 from fedauc.data.errors import DataError
+from fedauc.data.read_ahead import open_generator_executor
 
 # A store may give two writes within this time the same timestamps.
 TIMESTAMP_RESOLUTION_SECONDS = 2.0
@@ -212,7 +212,7 @@ def map_files(
     if not any(file.count_download_bytes() for file in files):
         yield from map(function, files)
         return
-    with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT, "download") as executor:
+    with open_generator_executor(DOWNLOAD_THREAD_COUNT, "download") as executor:
         yield from executor.map(function, files)
 
 
