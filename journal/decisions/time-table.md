@@ -110,3 +110,133 @@ Every job is near twice its limit. So the bytes and the round count must fall, a
 ## Questions for the second and third runs
 
 After the first changes: which phase is now the largest, and do 3,000 members get through the counts? At the end: the same jobs before and after, in turns on the same machines, three times per size, and the cost of a leader's crash in a counting round.
+
+## After: 89fb37d5 against c61e260f
+
+Four deployments ran at once, and each ran the two commits in turns. The seeds 8201 to 8203 had no part in tuning. The member machines scored the same versions as the method above, which is quicker.
+Cells list the three runs. Bold marks a missed goal.
+
+| Job | Goal, s | To target before, s | After, s | Its limit after, s | Whole job before; after, s |
+|---|---|---|---|---|---|
+| 300 members, first day | 45 | 73.9, 88.3, 81.1 | 42.4, **51.4, 45.9** | 22, 26, 24 | 150, 159, 152; 116, 113, 98 |
+| The next day's warm start | Under a cold job's | 50.6, 56.1, 61.0 | 33.6, 32.1, 32.5 | 16, 16, 18 | 108, 118, 136; 101, 85, 93 |
+| 1,000 members | 80 | 166.7, 139.5, 146.5 | 70.5, 69.2, 69.7 | 49, 49, 50 | 257, 262, 260; 158, 164, 165 |
+| The submission with a promoted model | 5 | 10.1, 7.6, 9.1 | **5.09, 5.06,** 4.40 | | |
+
+| Final AUC; recall | Before | After |
+|---|---|---|
+| 300 members | .9483; .439, .9484; .434, .9483; .437 | .9483; .437, .9479; .431, .9481; .432 |
+| The warm start | .9484; .435, .9485; .437, .9486; .436 | .9487; .437, .9479; .432, .9484; .435 |
+| 1,000 members | .9504; .419, .9507; .422, .9504; .418 | .9503; .415, .9501; .418, .9503; .420 |
+
+The medians lose .0002 AUC and .0044 recall with 300 members, which is close to the allowed .005. [Five seeds in process](round-count.md#final-quality) lost less. The submission's time
+leaves out the start of Python, which the command adds. In the slowest job before, the leader changed the helper in a counting round.
+
+300 members, the median run:
+
+| | Start | Network | Counts | Rules |
+|---|---|---|---|---|
+| Rounds | 1 | 18 | 4 | 131 |
+| Seconds; their limit | 6.8; 1.2 | 18.6; 10.0 | 7.2; 4.8 | 64.4; 40.5 |
+| Round: median; slowest 1% | 6.81; 6.81 | 0.99; 1.42 | 1.79; 2.18 | 0.47; 0.65 |
+| Half; 90%; all have begun | 4.18; 4.45; 5.93 | 0.11; 0.16; 0.24 | 0.28; 0.42; 0.54 | 0.08; 0.13; 0.17 |
+| Half; 90%; all have arrived | 4.83; 4.94; 6.32 | 0.50; 0.50; 0.60 | 0.86; 1.17; 1.40 | 0.19; 0.27; 0.30 |
+| One update: median; slowest 1% | 4.83; 5.11 | 0.50; 0.69 | 0.80; 1.37 | 0.20; 0.32 |
+| Then screening; opening; step; snapshot | 0.10; 0.15; 0.13; 0.11 | 0.10; 0.03; 0.11; 0.09 | 0.16; 0.04; 0.02; 0.03 | 0.10; 0.02; 0.02; 0.03 |
+| Most often last: member index (rounds) | 289 (1) | 61 (4), 6 (2) | 95 (2), 6 (1) | 6 (20), 1 (9) |
+| MB to the leader; to the helper; from the leader | 90; 89; 121 | 803; 824; 365 | 409; 419; 199 | 1,935; 1,941; 760 |
+| Leader, %: cpu; disk_wait; stolen; received; sent | 23; 0; 0; 14; 19 | 65; 0; 1; 65; 28 | 31; 0; 0; 67; 33 | 30; 0; 1; 40; 12 |
+| Helper, %: cpu; disk_wait; stolen; received; sent | 9; 0; 0; 14; 0 | 18; 0; 0; 69; 0 | 20; 0; 1; 71; 0 | 18; 0; 1; 43; 0 |
+| Screener, %: cpu; disk_wait; stolen; received; sent | 5; 0; 0; 3; 0 | 3; 0; 1; 2; 0 | 3; 0; 0; 1; 0 | 3; 0; 0; 1; 0 |
+| Busiest member machine, %: cpu; disk_wait; stolen; received; sent | 29; 0; 1; 1; 3 | 18; 0; 1; 3; 19 | 20; 0; 5; 4; 21 | 32; 0; 8; 2; 13 |
+
+Its next day:
+
+| | Start | Network | Counts | Rules |
+|---|---|---|---|---|
+| Rounds | 1 | 7 | 4 | 151 |
+| Seconds; their limit | 6.1; 1.2 | 7.8; 4.2 | 7.4; 4.8 | 70.3; 46.6 |
+| Round: median; slowest 1% | 6.13; 6.13 | 0.98; 1.62 | 1.89; 2.27 | 0.46; 0.52 |
+| Half; 90%; all have begun | 4.55; 4.70; 5.63 | 0.13; 0.19; 0.25 | 0.28; 0.43; 0.58 | 0.08; 0.13; 0.16 |
+| Half; 90%; all have arrived | 4.93; 5.07; 5.76 | 0.51; 0.51; 0.64 | 0.83; 1.16; 1.44 | 0.19; 0.26; 0.29 |
+| One update: median; slowest 1% | 4.93; 5.21 | 0.51; 0.79 | 0.80; 1.43 | 0.19; 0.29 |
+| Then screening; opening; step; snapshot | 0.10; 0.04; 0.13; 0.11 | 0.10; 0.03; 0.11; 0.10 | 0.16; 0.04; 0.02; 0.03 | 0.10; 0.02; 0.02; 0.03 |
+| Most often last: member index (rounds) | 254 (1) | 152 (3), 34 (1) | 244 (2), 56 (1) | 6 (47), 62 (10) |
+| MB to the leader; to the helper; from the leader | 90; 89; 122 | 346; 357; 135 | 409; 420; 203 | 2,229; 2,235; 859 |
+| Leader, %: cpu; disk_wait; stolen; received; sent | 15; 0; 0; 14; 19 | 61; 0; 0; 69; 26 | 32; 0; 0; 68; 34 | 30; 0; 1; 42; 11 |
+| Helper, %: cpu; disk_wait; stolen; received; sent | 7; 0; 0; 14; 0 | 18; 0; 0; 72; 0 | 19; 0; 0; 71; 0 | 18; 0; 0; 45; 0 |
+| Screener, %: cpu; disk_wait; stolen; received; sent | 3; 0; 0; 3; 0 | 3; 0; 0; 2; 0 | 2; 0; 0; 1; 0 | 3; 0; 0; 1; 0 |
+| Busiest member machine, %: cpu; disk_wait; stolen; received; sent | 22; 0; 0; 1; 3 | 16; 0; 3; 3; 20 | 23; 0; 2; 4; 19 | 32; 0; 0; 2; 13 |
+
+1,000 members, the median run:
+
+| | Start | Network | Counts | Rules |
+|---|---|---|---|---|
+| Rounds | 1 | 19 | 4 | 151 |
+| Seconds; their limit | 8.3; 2.4 | 30.8; 22.5 | 15.3; 13.2 | 109.0; 83.2 |
+| Round: median; slowest 1% | 8.25; 8.25 | 1.55; 2.44 | 3.74; 4.28 | 0.71; 0.94 |
+| Half; 90%; all have begun | 5.25; 5.66; 7.42 | 0.23; 0.40; 0.47 | 0.67; 1.15; 1.35 | 0.12; 0.17; 0.21 |
+| Half; 90%; all have arrived | 6.27; 6.81; 7.86 | 0.69; 0.97; 1.16 | 1.82; 3.03; 3.34 | 0.33; 0.46; 0.52 |
+| One update: median; slowest 1% | 6.27; 7.11 | 0.73; 1.56 | 1.83; 3.40 | 0.33; 0.51 |
+| Then screening; opening; step; snapshot | 0.11; 0.09; 0.11; 0.08 | 0.09; 0.06; 0.11; 0.11 | 0.15; 0.06; 0.02; 0.03 | 0.09; 0.05; 0.02; 0.03 |
+| Most often last: member index (rounds) | 690 (1) | 205 (6), 351 (4) | 351 (2), 153 (1) | 81 (101), 205 (24) |
+| MB to the leader; to the helper; from the leader | 213; 214; 282 | 2,338; 2,361; 1,053 | 1,159; 1,187; 703 | 6,760; 6,800; 2,624 |
+| Leader, %: cpu; disk_wait; stolen; received; sent | 30; 0; 0; 25; 33 | 56; 0; 2; 88; 42 | 35; 0; 1; 71; 44 | 47; 0; 2; 72; 26 |
+| Helper, %: cpu; disk_wait; stolen; received; sent | 14; 0; 0; 23; 0 | 27; 0; 0; 88; 0 | 23; 0; 0; 72; 0 | 31; 0; 3; 76; 1 |
+| Screener, %: cpu; disk_wait; stolen; received; sent | 5; 0; 1; 3; 0 | 4; 0; 0; 1; 0 | 4; 0; 0; 1; 0 | 4; 0; 0; 1; 0 |
+| Busiest member machine, %: cpu; disk_wait; stolen; received; sent | 36; 0; 3; 4; 6 | 20; 0; 8; 5; 26 | 16; 0; 1; 6; 21 | 32; 0; 3; 4; 21 |
+
+### Each change's gain
+
+No change ran alone on separate machines. But each acts on its own phase or count, so these medians of the three runs separate them. Pairs are for 300 / 1,000 members.
+
+| Change | Before | After | Gain to target, s |
+|---|---|---|---|
+| [The submission and the members' load](submission-critical-path.md): the start | 11.2 / 13.6 s | 7.5 / 8.3 s | 4 / 5 |
+| [Fewer network rounds](round-count.md) | 26 / 24 | 19 / 20 | 10 / 10, at the earlier round time |
+| [Rotated terms](term-rotation.md): the 90% arrival in a network round, in one pair | .67 / 1.61 s | .50 / .97 s | 3 / 11 |
+| [The round's computation](round-computation.md): its tail, step and snapshot, in that pair | .53 / .69 s | .30 / .41 s | 4 / 5 |
+| [Shared cells](count-sketch.md): the counts | 17.4 / 55.2 s | 7.2 / 15.6 s | 10 / 40 |
+| The last three together: a rule round | .56 / .83 s | .53 / .70 s | 1 / 3 |
+| Their cost: rule rounds to the target | 22 / 18 | 27 / 21 | -3 / -2 |
+
+### Between the two
+
+One run at f866f268 took 39 s with 300 members, 25 s for the next day, and 84 s with 1,000. It showed that [rounds closed too early](../bugs/rounds/rounds-close-during-uploads.md).
+With that fix, the same seed took 72 s on other machines. I had expected the trace to show idle links, and not missing members.
+
+## At the limits
+
+Each is one run.
+
+| Case | c61e260f | After |
+|---|---|---|
+| 3,000 members, five replicas | Network rounds of 5.4 s. The second count [overloaded the helper's link](../bugs/transport/overload-mistaken-for-other-traffic.md), and ended the epoch. After a leader's kill, a version took 121 s | At f1f04415: 3.1 s, counts of 8 to 12 s, and rule rounds of 1.5 s. No election or new epoch in 81 versions, after which I cancelled the job |
+| 3,000 members, three replicas | | At f866f268: the whole job in 338 s |
+| The helper's link falls to 100 Mbit/s, with 300 members | In 0.5.0 it stayed the helper, at 1.7 s per rule round | At f866f268: [replaced](slow-helper.md) after rounds of 1.5, 1.7 and 1.3 s. The first had 283 members |
+| The leader is killed a second into a counting round, with 1,000 members | 20.5 s to the next commit, where 14 s are usual | At f1f04415: 5.9 s, where 3.8 s are usual |
+
+## Attacks
+
+A small set's `isotropic_noise` with `count_inflation` had once ended .005 AUC lower with the shorter stage. I repeated it in process on `card_window`, to the final model.
+The figures are on the report rows, where honest jobs have about .952.
+
+| Seed | c61e260f | 2e564375 |
+|---|---|---|
+| 33, as before | .9486; .422 | .9483; .418 |
+| 41 | .9488; .426 | .9493; .431 |
+| 42 | .9485; .418 | **.9465; .411** |
+
+So that loss did not repeat, and another seed lost .002. All are within the margin of .009. In six other pairs, a tester found equal AUCs, but **fewer attackers were named** in each.
+[A flipped count](../bugs/screening/flipped-count-passes-screening.md) cost more with shared cells, until a later fix. No large set ran against the final code.
+
+## What stands in the way
+
+- **With 1,000 members, the bytes.** The job takes 1.4 times its limit, and the inbound links are 70 to 88% busy until 90% have arrived. Only fewer bytes help: a word has 32 bits, and every legitimate term is in every rule round.
+  Rotating more cost recall, and narrower rings weaken the masks.
+- **With 300 members, the chain between two collections.** The job takes 1.9 times its limit. In a network round, half and 90% of the updates are both checked at 0.50 s. So checks wait for the
+  parent's evaluation and commit, and for the round's vectors, and no longer for the link. That is inferred from these times, and not traced.
+- **The start** takes 7 to 8 s, against a limit of 1 to 2 s. A cold job waits about 2 s for the leader's initial steps, and 1.4 s for the largest member's file.
+- **The rule rounds to the target** vary from 19 to 30 by seed and machine, which is most of the runs' spread. The recall gains about .0005 per round there.
+- **A warm start grows all rules again,** so it needs as many rule rounds as a cold job.
+- **A leader with a slow link** keeps its role.
