@@ -31,6 +31,12 @@ def spec(cluster):
     return JobSpec(holdout=cluster.holdout, **SETTINGS)
 
 
+@pytest.fixture(autouse=True)
+def ignore_unrelated_files(monkeypatch):
+    """Other processes' temporary files can make a submission read its table a second time."""
+    monkeypatch.setattr(job_upload, "may_have_renamed_directory", lambda *_: False)
+
+
 def record_calls(monkeypatch, owner, name):
     """Return a list that gets the arguments of each call that has returned."""
     function, calls = getattr(owner, name), []
