@@ -37,3 +37,13 @@ The losses are the price of the limit: 27 rows now have 80% of the class. Ceilin
 
 A job that finished only by breaking the limit now fails, and asks for ceilings. In one, a member with ceilings and 10 fraud rows limited 40 others
 to 0.7% each, and they had 2.5%. So does a job whose limited holders need a `min_class_rows` of several times their weight.
+
+## The gains of many batches added up
+
+- **Found by** an independent model tester.
+- **Symptom.** One member had ceilings and 20 fraud rows. 100 members without ceilings had half of the fraud weight, but 99% of each sum.
+- **Cause.** The tolerance of 0.01 applied to each batch, and each of them gained 0.005.
+- **Fix.** It applies to the total of all gains, in the plan and in the history checker. A batch that loses share offsets no other's gain.
+- **Tests.** `test_gains_of_many_oversized_batches_share_one_tolerance` and `test_members_without_ceilings_do_not_take_a_class_together`.
+- **Cost.** That job now fails, and asks for ceilings. So does the job of the row "No tolerance" above, whose 300 members gained 0.24 together.
+  No sum can serve them: it needs 32 rows of about equal weight, and only 20 rows may have that weight.

@@ -55,6 +55,30 @@ def test_batches_within_their_weights_open_the_sums_that_oversized_batches_canno
         assert shares.any() == (sizes.sum() >= min_sum_rows), seed
 
 
+def test_gains_of_many_oversized_batches_share_one_tolerance():
+    """Member 0 has ceilings. The others have none, so each weighs a hundredth of its rows."""
+    opened_count = 0
+    for seed in range(100):
+        generator = np.random.default_rng(seed)
+        counts = generator.integers(5, 60, generator.integers(20, 400))
+        ceilings = np.full((len(counts), 1), np.nan)
+        counts[0] = ceilings[0] = generator.integers(10, 200)
+        weights = compute_class_weights(counts[:, None], ceilings)[:, 0]
+        shares = compute_fraud_shares(counts, weights, np.ones(len(counts)), 32)
+        assert shares[1:].sum() <= 1 - weights[0] / weights.sum() + MAX_OVERSIZED_SHARE_GAIN, seed
+        opened_count += shares.any()
+    assert opened_count > 30
+
+
+def test_members_without_ceilings_do_not_take_a_class_together(monkeypatch):
+    """100 members have half of the fraud weight, but a sum of 32 equal rows would give them 99%."""
+    monkeypatch.setattr("testing.in_process.compute_row_ceilings", {(20, 200): (20, 200)}.get)
+    consortium = create_consortium([(20, 200)] + [(30, 200)] * 100)
+    with pytest.raises(TrainingError, match="enroll ceilings for all members"):
+        for result in run_rounds(consortium, TrainingSettings(rounds=3)):
+            assert result.trace.opened.aggregate.coefficients[1:, 0].sum() <= 0.51
+
+
 def test_excluded_member_does_not_give_its_accomplice_the_sum():
     counts, weights = np.array([500] + [34] * 9), np.array([76.5] + [34] * 9)
     assert compute_fraud_shares(counts, weights, np.arange(10) != 1, 300)[0] <= 76.5 / 348.5

@@ -101,7 +101,7 @@ def compute_oversized_gain(
     min_sum_rows: int,
     weight_factors: NDArray[np.int64] | int = 1,
 ) -> float:
-    """Return the largest share of an unscreened class that an oversized batch gains, or 0."""
+    """Return the total share of an unscreened class that its oversized batches gain, or 0."""
     row_counts = np.minimum(batch_sizes, np.ceil(class_weights)).astype(np.int64)
     rank = max(min_sum_rows, min(1024, (row_counts.sum() + 3) // 4))
     class_weights = class_weights * is_planned * weight_factors
@@ -110,7 +110,7 @@ def compute_oversized_gain(
         return 0.0
     shares = weights * np.minimum(batch_sizes, FULL_SCALE_ROWS)
     gains = shares / shares.sum() - class_weights / class_weights.sum()
-    return float(gains.max(where=batch_sizes > class_weights, initial=0))
+    return float(gains.clip(0).sum(where=batch_sizes > class_weights))
 
 
 def is_spread(
