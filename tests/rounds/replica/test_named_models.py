@@ -9,7 +9,11 @@ from fedauc.pki.identity import Enrollment, Identity
 from fedauc.protocol.member_messages import GetSchema, Leadership, Notice, Schema, Subscribe
 from fedauc.protocol.operator_messages import AnnounceJob
 from fedauc.protocol.promoted_model import NO_PROMOTION
-from fedauc.rounds.replica.model_runtime import MAX_TRIAL_ROUND_SECONDS, TRIAL_YIELD_SECONDS
+from fedauc.rounds.replica.model_runtime import (
+    MAX_QUEUED_SECONDS,
+    MAX_TRIAL_ROUND_SECONDS,
+    TRIAL_YIELD_SECONDS,
+)
 from fedauc.rounds.state.records import MembersEnrolled
 from fedauc.rounds.worker.member_link import MemberLink
 from tests.rounds.harness import FEATURE_SPEC, ManualMember, System
@@ -196,6 +200,24 @@ def test_only_a_trial_without_a_quorum_soon_yields_to_a_daily_job(
     assert [(item.role, item.name, item.time is None) for item in events] == [
         ("replica", "0", False)
     ] * (expected_state == "cancelled")
+
+
+@pytest.mark.parametrize("queue_seconds", [0, 2 * MAX_QUEUED_SECONDS])
+def test_trial_that_makes_progress_delays_the_daily_job_by_a_limited_time(system, queue_seconds):
+    def train_until(end_time):
+        while system.now < end_time and get_job(system, 1).state == "running":
+            system.send_updates()
+            system.run_until_idle(100)
+
+    system.start_job(rounds=100_000, boosting_rounds=0, promote=False)
+    train_until(queue_seconds)
+    system.queue_job(rounds=2)
+    queue_time = system.now
+    train_until(queue_time + MAX_QUEUED_SECONDS - 200)
+    assert get_job(system, 1).state == "running"
+    train_until(queue_time + MAX_QUEUED_SECONDS + 100)
+    assert get_job(system, 2).has_started
+    assert "delayed that job for 1800 s" in get_job(system, 1).reason
 
 
 def test_trial_whose_connected_members_send_nothing_yields_later(system):

@@ -52,6 +52,7 @@ MIN_TIMER_SECONDS = 0.01  # The two clocks round differently.
 # While a daily job is queued, a trial ends after so long without a version: if it has no quorum,
 # and in any case.
 TRIAL_YIELD_SECONDS, MAX_TRIAL_ROUND_SECONDS = 10.0, 120.0
+MAX_QUEUED_SECONDS = 1800.0  # A trial that makes progress delays that job by at most this.
 TRIAL_CHECK_SECONDS = 1.0
 # An outage is no fault of a job, so a new leader first gives it this long to commit a version.
 RESUMPTION_SECONDS = 600.0
@@ -92,6 +93,7 @@ class ModelRuntime:
         # When the job's start or newest version was applied. None if it predates this process.
         self._advance_time: float | None = None
         self._term_start_time = -math.inf
+        self._queued_since = 0, 0.0  # The ID of a job that waits for a trial, and since when.
         self._barrier_index = 0  # Rounds wait until this index is applied.
         self._leader: EpochLeader | None = None
         self._start: QueuedStart | None = None
@@ -328,8 +330,16 @@ class ModelRuntime:
         self._deadline = min(self._deadline, now + max(remaining_seconds, MIN_TIMER_SECONDS))
         if job.is_trial and (next_job := self.state.get_next_job()) and not next_job.is_trial:
             self._deadline = min(self._deadline, now + TRIAL_CHECK_SECONDS)
-            if min(open_seconds, term_seconds) >= TRIAL_YIELD_SECONDS:
-                self._yield_trial(job, next_job, open_seconds)
+            if self._queued_since[0] != next_job.job_id:
+                self._queued_since = next_job.job_id, now
+            if (queued_seconds := now - self._queued_since[1]) >= MAX_QUEUED_SECONDS:
+                self._yield_trial(job, next_job, f"delayed that job for {queued_seconds:.0f} s")
+            elif min(open_seconds, term_seconds) >= TRIAL_YIELD_SECONDS:
+                cause = f"no version for {open_seconds:.0f} s"
+                if self.get_job_status(job).waiting_reason.startswith("no quorum"):
+                    self._yield_trial(job, next_job, f"{cause}, and no quorum")
+                elif open_seconds >= MAX_TRIAL_ROUND_SECONDS:
+                    self._yield_trial(job, next_job, cause)
 
     def _has_proposed_result(self, job: Job) -> bool:
         return any(
@@ -338,17 +348,12 @@ class ModelRuntime:
             for record in self._proposer.list_proposals()
         )
 
-    def _yield_trial(self, trial: Job, next_job: Job, open_seconds: float) -> None:
-        has_quorum = not self.get_job_status(trial).waiting_reason.startswith("no quorum")
-        if open_seconds >= MAX_TRIAL_ROUND_SECONDS or not has_quorum:
-            cause = f"no version for {open_seconds:.0f} s" + (
-                "" if has_quorum else ", and no quorum"
-            )
-            reason = f"the trial yielded to job {next_job.job_id}, because it had {cause}"
-            environment = self._environment
-            name, serial = str(environment.replica_id), environment.get_certificate_serial()
-            author = Author("replica", name, serial, environment.get_wall_time())
-            self.abort_job(trial.job_id, "cancelled", reason, author)
+    def _yield_trial(self, trial: Job, next_job: Job, cause: str) -> None:
+        reason = f"the trial yielded to job {next_job.job_id}, because it had {cause}"
+        environment = self._environment
+        name, serial = str(environment.replica_id), environment.get_certificate_serial()
+        author = Author("replica", name, serial, environment.get_wall_time())
+        self.abort_job(trial.job_id, "cancelled", reason, author)
 
     def _get_reports(self) -> ReportCollector:
         job_id = self.state.jobs[-1].job_id if self.state.jobs else 0
