@@ -1,6 +1,7 @@
 """An enrolled member that breaks the protocol's limits, for checking the workers' guards.
 
-It writes frames itself, because the product's client cannot produce these streams.
+It writes frames itself, because the product's client cannot produce these streams. A worker refuses
+a long message without credit, so those use the product's flow control.
 """
 
 import asyncio
@@ -9,9 +10,10 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from fedauc.deployment.config import MemberConfig
+from fedauc.member.connections import REPLICA_LIMITS
 from fedauc.protocol.member_messages import MAX_UPDATE_BYTES, Subscribe, Update, encode_message
-from fedauc.transport.connection import LAST_SLICE, SLICE
-from fedauc.transport.endpoints import MEMBER_CONNECTIONS_PER_SECOND
+from fedauc.transport.connection import LAST_SLICE
+from fedauc.transport.endpoints import MEMBER_CONNECTIONS_PER_SECOND, TransportError, connect
 from fedauc.transport.frames import encode_header
 
 _UPGRADE_REQUEST = (
@@ -21,8 +23,8 @@ _UPGRADE_REQUEST = (
 )
 
 
-def encode_frame(message: bytes, is_complete: bool = True) -> bytes:
-    return encode_header(LAST_SLICE if is_complete else SLICE, len(message)) + message
+def encode_frame(message: bytes) -> bytes:
+    return encode_header(LAST_SLICE, len(message)) + message
 
 
 @dataclass(frozen=True)
@@ -30,26 +32,27 @@ class Behavior:
     create_data: Callable[[], bytes]
     interval_seconds: float  # Between two writes of the data on one connection.
     connection_count: int = 1
+    uses_credit: bool = False  # The data is then a message, and not frames.
+    is_complete: bool = True
 
 
 def _create_large_update() -> bytes:
     """The base version is never reached, so the worker holds the update."""
-    update = Update(1, 1 << 40, bytes(MAX_UPDATE_BYTES - 1000))
-    return encode_frame(encode_message(Subscribe(None))) + encode_frame(encode_message(update))
+    return encode_message(Update(1, 1 << 40, bytes(MAX_UPDATE_BYTES - 1000)))
 
 
 def _create_subscription() -> bytes:
     return encode_frame(encode_message(Subscribe(None)))
 
 
-# No behavior reads. Each `Subscribe` asks for a model, so "not reading" fills the worker's buffer.
+# Only a behavior with credit reads. Each `Subscribe` asks for a model, which fills a buffer.
 BEHAVIORS = {
     "not reading": Behavior(_create_subscription, 0.05),
     "oversized": Behavior(lambda: encode_frame(bytes(2 * MAX_UPDATE_BYTES)), 0.05),
-    "malformed": Behavior(lambda: encode_frame(b"\xc1" * MAX_UPDATE_BYTES), 0.05),
-    "large updates": Behavior(_create_large_update, 0.05),
+    "malformed": Behavior(lambda: b"\xc1" * MAX_UPDATE_BYTES, 0.05, uses_credit=True),
+    "large updates": Behavior(_create_large_update, 5, uses_credit=True),
     "flood": Behavior(lambda: 10_000 * _create_subscription(), 0.01),
-    "unfinished": Behavior(lambda: encode_frame(bytes(MAX_UPDATE_BYTES), False), 60, 16),
+    "unfinished": Behavior(lambda: bytes(MAX_UPDATE_BYTES - 1), 60, 2, True, is_complete=False),
 }
 
 
@@ -68,9 +71,33 @@ class MisbehavingClient:
 
     async def _maintain_connection(self, config: MemberConfig) -> None:
         while True:
-            with suppress(OSError, asyncio.IncompleteReadError):
-                await self._send_until_disconnected(config)
+            with suppress(OSError, asyncio.IncompleteReadError, TransportError):
+                if self._behavior.uses_credit:
+                    await self._send_with_credit(config)
+                else:
+                    await self._send_until_disconnected(config)
             await asyncio.sleep(1 / MEMBER_CONNECTIONS_PER_SECOND)
+
+    async def _send_with_credit(self, config: MemberConfig) -> None:
+        address = config.replicas[self._replica_id]
+        arguments = config.credentials, REPLICA_LIMITS, self._replica_id, lambda connection: None
+        connection = await connect(address.host, address.member_port, *arguments)
+        try:
+            if self._behavior.is_complete:
+                connection.send(encode_message(Subscribe(None)))
+            else:
+                longer_data = self._data + b"\0"  # So no slice is the last one.
+                connection._flow._write_slice = lambda report, _, start, end: (
+                    connection._write_slice(report, longer_data, start, end)
+                )
+            while connection.is_open:
+                if not connection.count_queued_bytes():
+                    connection.send(self._data)
+                await asyncio.wait([connection.closed], timeout=self._behavior.interval_seconds)
+            self.disconnection_count += 1
+        finally:
+            self.sent_bytes += connection.count_sent_bytes()
+            connection.abort("the benchmark has ended")
 
     async def _send_until_disconnected(self, config: MemberConfig) -> None:
         address = config.replicas[self._replica_id]

@@ -126,10 +126,10 @@ class Network:
         return client
 
 
-async def serve_with_link(network):
+async def serve_with_link(network, limits=LIMITS):
     descriptor = create_link_memory()
     link = open_link(descriptor, 1)
     os.close(descriptor)
-    server = await endpoints.serve(HOST, 0, network.replica, LIMITS, network.served, link=link)
+    server = await endpoints.serve(HOST, 0, network.replica, limits, network.served, link=link)
     network.server = close_after_test(server)
     return link

@@ -51,11 +51,22 @@ async def test_proxy_that_answers_probes_does_not_prevent_a_slow_handshake(netwo
 
 
 @run_in_loop
-async def test_first_dial_sends_no_probe(network):
+async def test_lost_first_handshake_is_dialed_again_before_its_timeout(network):
     gateway = Gateway(network, "forward", 1)
     gateway.redial_count = 0  # So the gateway holds the first dial.
-    asyncio.get_running_loop().call_later(1, gateway.released.set)
     async with gateway.run_client():
+        assert gateway.redial_count == 2
+
+
+@run_in_loop
+async def test_dial_after_a_closed_connection_sends_no_probe(network):
+    gateway = Gateway(network, "forward", 1)
+    async with gateway.run_client():
+        network.served.connections[0].abort("the server restarts")
+        await wait_until_async(lambda: gateway.redial_count == 1)
+        await asyncio.sleep(1)
+        gateway.released.set()
+        await wait_until_async(lambda: network.dialed.connections)
         assert gateway.probe_count == 0
 
 

@@ -21,10 +21,13 @@ gets no second handshake. On real processes, the next version came after 4.1 and
 | The same | Server paused for 11 s | 24 | 26 |
 | The same | 10 ms more per handshake | Over 50, 28, 20, 19 | 41, 33, 19, 18 |
 
-So a first dial, and one after a closed or refused connection, sends no probe. The storm after a restart is unchanged.
+So a dial after a closed or refused connection sends no probe. The storm after a restart is unchanged.
+
+**A first dial** had no watchdog either, so a member that started during such a fault waited 20 s. It now has one. Members start
+one by one, and the rule in the table's last three rows was no worse than none in a storm. It repeats a dial at most once.
 
 **Cost.** A server that hangs receives up to four probes per dial.
 
-**Still open.** A first dial, and a handshake that is lost after its first reply or without an acknowledgement, still wait 20 s.
+**Still open.** A handshake that is lost without an acknowledgement still waits 20 s.
 
-**Test.** `tests/transport/test_lost_handshakes.py` and `tests/known_issues/test_interrupted_handshakes.py`.
+**Test.** `tests/transport/test_lost_handshakes.py`.

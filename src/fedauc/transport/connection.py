@@ -196,6 +196,7 @@ class Connection(asyncio.Protocol):
                     self._handle_frame(frame_type, payload)
                     if not self.is_open:
                         return
+                self._record_unfinished_bytes()
                 self._check_writable()  # The peer may not be reading the answers to its frames.
         except Exception as error:
             if not isinstance(error, FedaucError | msgspec.DecodeError | RecursionError):
@@ -283,6 +284,11 @@ class Connection(asyncio.Protocol):
         else:
             self._slices += payload
             self.on_partial_message()
+
+    def _record_unfinished_bytes(self) -> None:
+        if self._link and self.identity.role == "member":
+            byte_count = len(self._slices) + self._reader.count_buffered_bytes()
+            self._link.long_messages.record_length(self.close, byte_count)
 
     def _get_arrival_time(self) -> float:
         """Return when the kernel received the newest bytes. A busy process is not a full link."""
@@ -406,6 +412,7 @@ class Connection(asyncio.Protocol):
         if self.is_open:
             self.is_open = False
             self._slices, self._reader = bytearray(), FrameReader()
+            self._record_unfinished_bytes()
             self._flow.close()
             self._timer.cancel()
             self._loop.call_soon(self._notify_close, reason)

@@ -94,6 +94,8 @@ class CreditFlow:
     def open(self) -> None:
         if self._link and not self._account:
             self._credit_bytes = min(self._link.get_advance_limit(), MAX_WINDOW_BYTES)
+        elif self._link and self._account:
+            self._link.long_messages.record_demand(self._account.member_id, UNMETERED_BYTES)
         self._record_activity()
         self.send_report()
 
@@ -178,7 +180,9 @@ class CreditFlow:
                 link.outbound.rate.calibrate_after_losses(delay_seconds, self._get_time())
                 self._record_delivery(link.outbound, self._samples.popleft()[1], delay_seconds)
             if self._account and report.demand_bytes > previous.demand_bytes:
-                byte_count = int(ADVANCE_MARGIN * (report.demand_bytes - previous.demand_bytes))
+                demand_bytes = report.demand_bytes - previous.demand_bytes
+                link.long_messages.record_demand(self._account.member_id, demand_bytes)
+                byte_count = int(ADVANCE_MARGIN * demand_bytes)
                 self._advance_bytes = link.exchange_advance_credit(self._advance_bytes, byte_count)
             self._record_activity()
             link.inbound.add_transfer(self._inbound)

@@ -13,7 +13,9 @@
 - A member's connection rate is bounded, so reconnecting does not reset its message rate limit.
 - A maintained connection that stalls is replaced only once a new one works. That distinguishes a
   connection that drops bytes from a server that is busy, which completes no handshake either.
-  The same fault can drop the new handshake, so only those dials have a `HandshakeWatchdog`.
+  The same fault can drop the new handshake, so those dials have a `HandshakeWatchdog`, as has the
+  first one. A dial after a closed connection has none, because all members then dial at once.
+- A server's members have a shared limit for their unfinished messages, in `LongMessages`.
 """
 
 import asyncio
@@ -319,7 +321,7 @@ async def maintain_connection(
             raise RefusedError("the previous connection has resumed")
         accept_replacement(connection)
 
-    backoff_seconds, refusal_seconds, may_probe = MIN_BACKOFF_SECONDS, 0.0, False
+    backoff_seconds, refusal_seconds, may_probe = MIN_BACKOFF_SECONDS, 0.0, True
     try:
         while True:
             identity = credentials.identity
@@ -335,7 +337,7 @@ async def maintain_connection(
                     host_serial,
                     link,
                     path,
-                    may_probe and current is not None and current.is_stalled,
+                    may_probe and (current is None or current.is_stalled),
                 )
                 may_probe, refusal_seconds = True, 0.0
             except TransportError as error:

@@ -27,6 +27,9 @@ class FrameReader:
         self._buffer = bytearray()  # The start of an incomplete frame.
         self._required_bytes = 0  # Of that frame, or of its header.
 
+    def count_buffered_bytes(self) -> int:
+        return len(self._buffer)
+
     def read_frames(self, data: bytes) -> Iterator[tuple[int, memoryview]]:
         """Yield the type and payload of each frame that `data` completes.
 

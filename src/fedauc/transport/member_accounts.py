@@ -7,7 +7,7 @@ from collections.abc import Callable
 INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES = 128 << 10, 2 << 20
 INITIAL_WINDOW_SECONDS = 0.01
 MAX_HOSTILE_SHARE = 0.1
-_SLOT_COUNT = 1 << 14  # Members whose names collide count as one.
+SLOT_COUNT = 1 << 14  # Members whose names collide count as one.
 _UNKNOWN, _IDLE, _ACTIVE = range(3)
 
 
@@ -41,11 +41,11 @@ class MemberAccount:
 class MemberActivity(ctypes.Structure):
     """Which of a machine's members have an unfinished transfer in one direction."""
 
-    _fields_ = (("states", ctypes.c_uint8 * _SLOT_COUNT),)
+    _fields_ = (("states", ctypes.c_uint8 * SLOT_COUNT),)
 
     def set_active(self, member_id: int, is_active: bool) -> None:
-        self.states[member_id % _SLOT_COUNT] = _ACTIVE if is_active else _IDLE
+        self.states[member_id % SLOT_COUNT] = _ACTIVE if is_active else _IDLE
 
     def includes_honest_members(self) -> bool:
         states = bytes(self.states)
-        return states.count(_ACTIVE) > MAX_HOSTILE_SHARE * (_SLOT_COUNT - states.count(_UNKNOWN))
+        return states.count(_ACTIVE) > MAX_HOSTILE_SHARE * (SLOT_COUNT - states.count(_UNKNOWN))
