@@ -110,7 +110,7 @@ only lowers weights. With 10% rotated, honest members needed four more rounds to
 
 A cluster with 194 members of this release and six of 0.5.0 finished a job with both stages. All 200 had an update in every version.
 
-**Costs.** Members learn which indexes are exempt, and so that a member runs 0.5.0, was absent, or has evidence against it. A member's weight can exceed its ceiling in one
+**Costs.** Members first learned which indexes are exempt, until [the bits were encrypted](../bugs/training/exempt-members-were-public.md). A member's weight can exceed its ceiling in one
 round, but not on average over three. The helper still expands the masks of omitted terms.
 
 ## What stands in the way

@@ -1,6 +1,7 @@
 """Compares each version with the updates that its members recorded before they masked them."""
 
 import math
+from hashlib import blake2s
 
 import msgspec
 import numpy as np
@@ -147,7 +148,10 @@ def _compute_weight_factors(version: Version, ceilings: np.ndarray, class_index:
     if not (rotation := broadcast.get("rotation")) or not rotation["ceiling_limits"][class_index]:
         return np.ones(len(ceilings), int)
     indexes = np.array([item[0] for item in version.record["updates"]])
-    is_exempt = np.unpackbits(np.frombuffer(rotation["exempt_bits"], np.uint8))[indexes] > 0
+    secret, words = version.job["plan"]["secret"], indexes.astype("<u4")
+    keys = [blake2s(word.tobytes(), key=secret, digest_size=16).digest() for word in words]
+    pad_bits = [blake2s(key + rotation["nonce"]).digest()[0] % 2 for key in keys]
+    is_exempt = np.unpackbits(np.frombuffer(rotation["exempt_bits"], np.uint8))[indexes] != pad_bits
     is_rotated = (ceilings < rotation["ceiling_limits"][class_index]) & ~is_exempt
     is_due = indexes % 3 == broadcast["round_index"] % 3
     return np.where(is_rotated, rotation["weight_factor"] * is_due, 1)

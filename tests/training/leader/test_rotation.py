@@ -10,7 +10,8 @@ import pytest
 
 from fedauc.training.contract.broadcast import decode_broadcast, is_boosting_broadcast
 from fedauc.training.contract.increments import JoinedBroadcast
-from fedauc.training.contract.rotation import ROTATION_PERIOD
+from fedauc.training.contract.rotation import ROTATION_PERIOD, compute_member_factors
+from fedauc.training.engine import TrainingEngine
 from fedauc.training.leader.participation import Participation
 from fedauc.training.leader.rotation_planner import (
     MAX_TERM_SHARE,
@@ -235,14 +236,35 @@ def test_limits_bound_what_any_members_can_claim_in_one_round(seed):
     ceilings = ceilings.astype(int)
     rows = (ceilings * generator.uniform(0.2, 1, ceilings.shape)).astype(int)
     row_ceilings = list(map(tuple, ceilings))
-    planner = RotationPlanner(NETWORK_POLICY, row_ceilings, 32, RotationState())
+    planner = RotationPlanner(NETWORK_POLICY, row_ceilings, 32, RotationState(), b"secret")
     indexes, totals = np.arange(len(rows)), rows.sum(axis=0)
     planner.record_round(None, 0, indexes, indexes >= 0, totals)
     participation = Participation(row_ceilings, b"")
     participation.record_updates(indexes, rows)
-    rotation = planner.create_rotation(participation, True)
+    rotation = planner.create_rotation(participation, True, 1)
     factors = np.array([planner.compute_weight_factors(rotation, index) for index in (1, 2, 3)])
     claims = factors * (factors > 1) * ceilings / totals
     assert (factors.sum(axis=0) == ROTATION_PERIOD).all()
     assert claims.max() <= ROTATION_PERIOD * MAX_TERM_SHARE
     assert (claims.sum(axis=1) <= (0.015, 0.075)).all()
+
+
+def test_member_can_decrypt_only_its_own_exemption():
+    plan = create_consortium().create_job(create_settings())[0]
+    indexes, rows = np.arange(len(ROW_COUNTS)), np.array(ROW_COUNTS)
+    planner = RotationPlanner(NETWORK_POLICY, plan.row_ceilings, 32, RotationState(), plan.secret)
+    participation = Participation(plan.row_ceilings, b"")
+    participation.record_updates(indexes, rows)
+    suspect = SMALL_MEMBERS[0]
+    planner.record_round(None, 0, indexes, indexes != suspect, rows.sum(axis=0))
+    plans = [TrainingEngine().create_member_plan(plan, index) for index in SMALL_MEMBERS[:2]]
+    curious_plan = msgspec.structs.replace(plans[1], member_index=suspect)
+    guesses, bits = [], []
+    for round_index in range(1, 200):
+        rotation = planner.create_rotation(participation, True, round_index)
+        factors = [compute_member_factors(rotation, round_index, item) for item in plans]
+        assert factors[0] == [1, 1] and factors[1] != [1, 1]
+        guesses.append(compute_member_factors(rotation, round_index, curious_plan) == [1, 1])
+        bits.append(np.unpackbits(np.frombuffer(rotation.exempt_bits, np.uint8))[indexes])
+    assert np.mean(guesses) == pytest.approx(0.5, abs=0.15)
+    assert np.mean(bits, axis=0) == pytest.approx(0.5, abs=0.15)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Mapping
+from hashlib import blake2s
 from typing import Any
 
 import msgspec
@@ -113,6 +114,8 @@ def create_plan(
             for index, update in state.accepted.items()
             if state.roster[index].name in members
         },
+        # Only the random `attempt_id` is the same in an announcement and in its submission.
+        secret=blake2s(request.attempt_id.encode(), person=b"secret").digest(),
     )
 
 

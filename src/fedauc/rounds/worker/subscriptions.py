@@ -9,6 +9,7 @@ once its base version is published, and only under the key for which it is maske
 """
 
 from collections.abc import Callable, Iterator
+from hashlib import blake2s
 
 import msgspec
 
@@ -50,6 +51,8 @@ from fedauc.rounds.worker.shard import HeldUpdate, Shard
 from fedauc.training.contract.interface import Engine
 from fedauc.training.contract.masked_payload import KeyTagError
 from fedauc.training.contract.payload import MalformedUpdateError
+from fedauc.training.contract.rotation import IGNORABLE_PLAN_FIELDS
+from fedauc.wire import encode_instruction
 
 
 class Subscriptions:
@@ -341,8 +344,9 @@ class Subscriptions:
             job.job_name,
             job.label,
             self._compressed_spec[1],
-            msgspec.msgpack.encode(plan),
-            job.attempt_id,
+            encode_instruction(plan, IGNORABLE_PLAN_FIELDS),
+            # The plan's secret derives from `attempt_id`.
+            blake2s(job.plan.secret).hexdigest()[:32] if job.plan.secret else job.attempt_id,
             list_required_features(plan, job.feature_spec),
         )
 

@@ -158,7 +158,9 @@ class LogChecker:
             self._version,
             {index: name for name, index in record.members.items()},
             ClassWeights(row_ceilings),
-            PayloadChecker(record.spec, record.snapshot, row_ceilings, self._violations),
+            PayloadChecker(
+                record.spec, record.snapshot, row_ceilings, record.plan.secret, self._violations
+            ),
             record.snapshot,
             evaluated_version=record.evaluation.version if record.evaluation else None,
         )

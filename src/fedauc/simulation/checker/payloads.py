@@ -76,9 +76,10 @@ class PayloadChecker:
         spec: JobSpec,
         snapshot: Snapshot,
         row_ceilings: list[tuple[int, int] | None],
+        secret: bytes,
         violations: Violations,
     ) -> None:
-        self._spec, self._rotation = spec, RotationChecker(row_ceilings)
+        self._spec, self._rotation = spec, RotationChecker(row_ceilings, secret)
         self._gradient_norms, self._broadcast = snapshot.gradient_norms, snapshot.broadcast
         self._is_waiting_round = snapshot.is_waiting_round
         self._violations = violations

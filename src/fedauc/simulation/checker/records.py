@@ -141,9 +141,14 @@ class EvaluationSettings(msgspec.Struct):
     version: int
 
 
+class TrainingPlan(msgspec.Struct):
+    secret: bytes = b""
+
+
 class JobStarted(BaseRecord):
     job_id: int
     spec: JobSpec
+    plan: TrainingPlan
     members: dict[str, int]
     snapshot: Snapshot
     evaluation: EvaluationSettings | None = None

@@ -1,5 +1,7 @@
 """The checker's own rule for rotated terms, from docs/reference/formats-training.md."""
 
+from hashlib import blake2s
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -17,6 +19,7 @@ class _Rotation(msgspec.Struct):
     ceiling_limits: tuple[int, int] = (0, 0)
     exempt_bits: bytes = b""
     weight_factor: int = 1
+    nonce: bytes = b""
 
 
 class _Broadcast(msgspec.Struct):
@@ -28,7 +31,9 @@ class _Broadcast(msgspec.Struct):
 class RotationChecker:
     """Receives every round of one job, in order."""
 
-    def __init__(self, row_ceilings: list[tuple[int, int] | None]) -> None:
+    def __init__(self, row_ceilings: list[tuple[int, int] | None], secret: bytes) -> None:
+        indexes = (index.to_bytes(4, "little") for index in range(len(row_ceilings)))
+        self._keys = [blake2s(index, key=secret, digest_size=16).digest() for index in indexes]
         self._ceilings = np.array([item or (np.inf, np.inf) for item in row_ceilings], float)
         self._limits: dict[tuple[str, int], int] = {}  # The first positive, by stage and class.
 
@@ -38,7 +43,8 @@ class RotationChecker:
         rotation, indexes = decoded.rotation, np.arange(len(self._ceilings))
         bits = np.unpackbits(np.frombuffer(rotation.exempt_bits, np.uint8))
         is_rotated = self._ceilings < rotation.ceiling_limits
-        is_rotated[np.flatnonzero(bits)] = False
+        for index, (key, bit) in enumerate(zip(self._keys, bits, strict=False)):
+            is_rotated[index] &= blake2s(key + rotation.nonce).digest()[0] % 2 == bit
         is_due = indexes % ROTATION_PERIOD == decoded.round_index % ROTATION_PERIOD
         return np.where(is_rotated, rotation.weight_factor * is_due[:, None], 1)
 

@@ -142,7 +142,9 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         is_waiting_round: bool,
     ) -> BoostingBroadcast:
         fraud_total, legitimate_total = self.participation.compute_class_totals().tolist()
-        rotation = self.rotation.create_rotation(self.participation, not is_waiting_round)
+        rotation = self.rotation.create_rotation(
+            self.participation, not is_waiting_round, round_index
+        )
         noise = create_noise(
             self._settings.sum_noise,
             request,

@@ -54,6 +54,7 @@ class TrainingPlan(msgspec.Struct, frozen=True, dict=True):
     optional_inputs: tuple[OptionalInputs, ...] = ()
     feature_inputs: tuple[FeatureInputs, ...] = ()  # The features that rules may read.
     trained_job_ids: list[int] | None = None  # By member index; see `MemberPlan.trained_job_id`.
+    secret: bytes = b""  # No member learns it. A job that 0.5.0 started has none.
 
     @cached_property  # Summing for each member's plan would take quadratic time.
     def ceiling_totals(self) -> tuple[int, int]:
@@ -74,6 +75,7 @@ class MemberPlan(msgspec.Struct, frozen=True):
     row_ceilings: tuple[int, int] | None = None
     # Set in an evaluation: the last job in which the member may have trained the version, or 0.
     trained_job_id: int | None = None
+    rotation_key: bytes | None = None  # Decrypts this member's bit of `Rotation.exempt_bits`.
 
 
 class Validation(msgspec.Struct, frozen=True, kw_only=True):

@@ -107,7 +107,9 @@ class RoundPlanner(SumPlanner[PreparedRound]):
             sum_noise=sum_noise,
             batch_limits=self.compute_batch_limits(),
             imputation=self.imputation.create_imputation(),
-            rotation=self.rotation.create_rotation(self.participation, may_rotate),
+            rotation=self.rotation.create_rotation(
+                self.participation, may_rotate, broadcast.round_index
+            ),
         )
 
     def prepare_round(

@@ -8,6 +8,7 @@ the rotation lets differences between sums reveal at most a slot's total.
 """
 
 import math
+from hashlib import blake2s
 from typing import NamedTuple
 
 import msgspec
@@ -16,7 +17,13 @@ from numpy.typing import NDArray
 
 from fedauc.masking.plan import MIN_GROUP_ROWS, Integers
 from fedauc.screening.admission import convert_row_ceilings
-from fedauc.training.contract.rotation import ROTATION_PERIOD, Rotation, find_due_members
+from fedauc.training.contract.rotation import (
+    ROTATION_PERIOD,
+    Rotation,
+    compute_pad_bits,
+    derive_rotation_key,
+    find_due_members,
+)
 from fedauc.training.leader.participation import Participation
 
 MAX_TERM_SHARE = 0.0015  # Of a rotated term's ceiling to its class's declared rows.
@@ -58,10 +65,13 @@ class RotationPlanner:
         row_ceilings: list[tuple[int, int] | None],
         min_sum_rows: int,
         state: RotationState,
+        job_secret: bytes,
     ) -> None:
         self._policy, self._row_ceilings = policy, convert_row_ceilings(row_ceilings)
         self._min_slot_rows = max(MIN_SLOT_ROW_COUNT, min_sum_rows)
         self._member_indexes = np.arange(len(row_ceilings))
+        self._job_secret = job_secret
+        self._keys = [derive_rotation_key(job_secret, i) for i in range(len(row_ceilings))]
         self._slots = [find_due_members(i, self._member_indexes) for i in range(ROTATION_PERIOD)]
         self._ceiling_limits, self._skipped_members = state.ceiling_limits, state.skipped_members
         self.recently_skipped_members = state.skipped_members  # Of the newest two rounds.
@@ -78,14 +88,15 @@ class RotationPlanner:
         return np.asarray(self._row_ceilings < (self._ceiling_limits or 0))
 
     def create_rotation(
-        self, participation: Participation, is_allowed: Mask | bool
+        self, participation: Participation, is_allowed: Mask | bool, round_index: int
     ) -> Rotation | None:
         """Rotate each class that `is_allowed`, if every slot hides its members' rows.
 
-        The result is None for a job with too few members to fill the slots. Without a screener,
-        nothing rotates: large groups already delay the first evidence against a member.
+        The result is None for a job with too few members to fill the slots, or with no secret that
+        could hide the exemptions. Without a screener, nothing rotates: large groups already delay
+        the first evidence against a member.
         """
-        if len(self._member_indexes) < ROTATION_PERIOD * MIN_SLOT_TERM_COUNT:
+        if len(self._keys) < ROTATION_PERIOD * MIN_SLOT_TERM_COUNT or not self._job_secret:
             return None
         limits = np.array(self._ceiling_limits or (0, 0)) * is_allowed * self.has_screener
         is_rotated = self.find_small_terms() & self._is_rotating[:, None]
@@ -95,12 +106,17 @@ class RotationPlanner:
             limits *= slot_rows.sum(axis=0) - slot_rows.max(axis=0) >= self._min_slot_rows
         if not limits.any():
             return Rotation()
-        exempt_bits = np.packbits(~self._is_rotating).tobytes()
-        return Rotation(tuple(limits.tolist()), exempt_bits, self._policy.weight_factor)
+        # A failover can repeat a round with other exemptions, which must not have the same pad.
+        content = round_index.to_bytes(8, "little") + self._is_rotating.tobytes()
+        nonce = blake2s(content, key=self._job_secret, digest_size=8).digest()
+        exempt_bits = np.packbits(
+            ~self._is_rotating ^ compute_pad_bits(self._keys, nonce)
+        ).tobytes()
+        return Rotation(tuple(limits.tolist()), exempt_bits, self._policy.weight_factor, nonce)
 
     def compute_weight_factors(self, rotation: Rotation | None, round_index: int) -> Integers:
         """Return [member_count, 2]."""
-        arguments = round_index, self._member_indexes, self._row_ceilings
+        arguments = round_index, self._member_indexes, self._row_ceilings, self._keys
         return (rotation or Rotation()).compute_weight_factors(*arguments)
 
     def record_round(

@@ -131,7 +131,11 @@ class SumPlanner(ABC, Generic[Prepared]):
         self._late_members = state.late_members
         self.imputation = ImputationPlanner(plan.optional_inputs, step_rows, state.imputing_members)
         self.rotation = RotationPlanner(
-            rotation_policy, plan.row_ceilings, plan.settings.min_sum_rows, state.rotation
+            rotation_policy,
+            plan.row_ceilings,
+            plan.settings.min_sum_rows,
+            state.rotation,
+            plan.secret,
         )
         self._estimated_rows = self._estimate_sum_rows(plan)
         self.screening = LeaderScreening(

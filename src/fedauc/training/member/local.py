@@ -56,7 +56,7 @@ class MemberTrainer:
         noise_seed: int | None = None,
     ) -> None:
         settings, rows = plan.settings, remove_copies(remove_repetitions(rows), min_class_rows)
-        self._settings = settings
+        self._plan, self._settings = plan, settings
         self._member_index, self._noise_seed = plan.member_index, noise_seed
         self._bit_generator = np.random.PCG64(secrets.randbits(128))
         self._member_count, self._row_ceilings = plan.member_count, plan.row_ceilings
@@ -80,9 +80,7 @@ class MemberTrainer:
         model = decoded.restrict_model(self._model)
         generator = self._reseed_generator(decoded.round_index)
         batches, batch_sizes = [], [0, 0]
-        factors = compute_member_factors(
-            decoded.rotation, decoded.round_index, self._member_index, self._row_ceilings
-        )
+        factors = compute_member_factors(decoded.rotation, decoded.round_index, self._plan)
         for class_index, factor in enumerate(factors):
             if factor and self._row_counts[class_index]:
                 batch, size = self._select_class_batch(
