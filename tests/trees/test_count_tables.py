@@ -7,20 +7,26 @@ import zstandard
 
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
-from fedauc.trees.columns import FOLD_COUNT, FeatureInputs, list_plain_inputs
+from fedauc.trees.columns import (
+    FOLD_COUNT,
+    FeatureInputs,
+    compute_codes,
+    compute_folds,
+    list_plain_inputs,
+)
 from fedauc.trees.count_tables import (
     MIN_CELL_COUNT,
     allocate_cells,
     compute_cells,
     estimate_counts,
     estimate_fold_counts,
-    find_consistent_folds,
 )
 from fedauc.trees.ensemble import encode_ensemble
 from fedauc.trees.grower import apply_sums, skip_fold, start_growth
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.selection import finish_ensemble
-from fedauc.trees.state import decode_state
+from fedauc.trees.state import Counts, decode_state
+from fedauc.trees.statistics import create_statistic_columns
 from testing.boosting import run_boosting
 
 MERCHANT_COUNT, COUNTRY_COUNT, COUNTRY_CODE_COUNT = 2**18, 100, 4096
@@ -187,15 +193,62 @@ def test_counts_that_release_0_5_0_started_keep_a_cell_for_each_code(monkeypatch
     assert growth.increment.columns == last.growth.increment.columns
 
 
-@pytest.mark.parametrize("seed", range(20))
-@pytest.mark.parametrize("kept_share", [1, 0.9, 0.2, 0, -0.5])
-def test_only_a_fold_that_lacks_most_of_its_rows_is_inconsistent(seed, kept_share):
-    generator = np.random.default_rng(seed)
-    cells = compute_cells(FEATURES[1], int(generator.integers(1000, 2000)))
-    means = generator.permutation(1 / np.arange(10, cells.shape[1] + 10))
-    means *= generator.uniform(2e4, 1e5) / means.sum()
-    sums = np.array([np.bincount(row, generator.poisson(means)) for row in cells], float)
-    sums[false_index := seed % FOLD_COUNT] *= kept_share
-    sums += generator.normal(size=sums.shape)
-    is_consistent = find_consistent_folds(sums, cells, estimate_counts(sums, cells, 3**0.5))
-    assert np.flatnonzero(~is_consistent).tolist() == [false_index] * (kept_share < 0.5)
+FALSE_TABLES = {  # Each maps a fold's true [class, cell] to a sum with a hostile term.
+    "flipped": lambda tables, generator: -0.5 * tables,
+    "exchanged classes": lambda tables, generator: tables[::-1],
+    "shuffled cells": lambda tables, generator: 3 * generator.permuted(tables, axis=1),
+    "noise": lambda tables, generator: tables + generator.normal(0, 10, tables.shape),
+}
+
+
+def measure_rate_auc(seed, cell_count, change_tables=None, false_folds=(), skipped_folds=()):
+    """Return the AUC on new rows of the rates of 3,000 merchants, or 0.5 without that column."""
+    generator, feature = (
+        np.random.default_rng(seed),
+        FeatureInputs(lookup_input=0, lookup_size=3000),
+    )
+    risks = generator.lognormal(0, 1.2, feature.lookup_size)
+
+    def draw_rows(row_count):
+        shares = risks / risks.sum(), None
+        codes = [generator.choice(len(risks), row_count, p=item) for item in shares]
+        return [np.float32(LOOKUP_INPUT_UNIT * item[:, None]) for item in codes]
+
+    step_rows, test_rows, member_rows = draw_rows(4000), draw_rows(20_000), draw_rows(20_000)
+    cells, counts = compute_cells(feature, cell_count), Counts([feature], 0, [], (1, 1), False)
+    counts.cell_counts = [cell_count]
+    for fold_index, fold_cells in enumerate(cells):
+        step_codes = [compute_codes(feature, r[compute_folds(r) == fold_index]) for r in step_rows]
+        member_codes = [
+            compute_codes(feature, rows[fold_index::FOLD_COUNT]) for rows in member_rows
+        ]
+        step_tables, tables = (
+            np.array([np.bincount(fold_cells[item], minlength=cell_count) for item in codes], float)
+            for codes in (step_codes, member_codes)
+        )
+        if fold_index in false_folds:
+            tables = change_tables(tables, np.random.default_rng([seed, fold_index]))
+        counts.sums.append(
+            (tables + step_tables)[:, : cell_count * (fold_index not in skipped_folds)]
+        )
+    columns = create_statistic_columns(counts, step_rows)
+    if len(columns) < 3:
+        return 0.5
+    bins = columns[2].get_bins().astype(np.float32)
+    return compute_metrics(*(bins[compute_codes(feature, rows)] for rows in test_rows)).auc
+
+
+@pytest.mark.parametrize("cell_count", [3000, 1500])
+@pytest.mark.parametrize("false_folds", [(0,), (1,), (2,), (0, 2)])
+@pytest.mark.parametrize("name", FALSE_TABLES)
+def test_false_folds_cost_no_more_than_skipped_ones(name, false_folds, cell_count):
+    seed = sum(false_folds)
+    actual = measure_rate_auc(seed, cell_count, FALSE_TABLES[name], false_folds)
+    assert actual > measure_rate_auc(seed, cell_count, skipped_folds=false_folds) - 0.005
+
+
+@pytest.mark.parametrize("cell_count", [3000, 1500])
+@pytest.mark.parametrize("seed", range(5))
+def test_no_true_fold_is_skipped(seed, cell_count):
+    aucs = [measure_rate_auc(seed, cell_count, skipped_folds=[i]) for i in range(FOLD_COUNT)]
+    assert measure_rate_auc(seed, cell_count) > max(aucs)

@@ -1,4 +1,4 @@
-# A flipped count can pass screening, and shared cells increased its cost (partly open)
+# A flipped count can pass screening, and shared cells increased its cost
 
 - **Found by:** an independent model tester of the shared cells, on real processes.
 - **Symptom:** one of four members with about a quarter of the rows each sends `sign_flip@4` in the first counting round, and is otherwise honest. In some jobs it keeps its whole weight.
@@ -30,7 +30,7 @@ The figures are in process, with 33 rounds, about 165,000 fraud rows and 40,000 
 - **Rejected:**
   - Skipping a fold whose total is negative. It restored one job from .9370 to .9491, of .9498. But a factor of 3 or less leaves the expected total positive, and an attacker can keep any total.
   - A tighter limit on the totals, or scaling the folds to equal totals. Equal rows share a fold, so either can change honest jobs. Neither was measured.
-- **Fix, for shared cells.** A fold's *overlap* is the share of the other two folds' prediction that its own table contains, cell by cell. If one fold's overlap is under 0.7 of the median in either class,
+- **A first fix, for shared cells only** (bd8622d5). A fold's *overlap* is the share of the other two folds' prediction that its own table contains, cell by cell. If one fold's overlap is under 0.7 of the median in either class,
   the feature's counts skip it. Mass that an attacker moves to other cells does not restore the overlap. Jobs without such a fold are bit-identical.
 
 | The test's table; all honest, .9764 | Overlaps of the fraud class | AUC of two escapes |
@@ -41,6 +41,22 @@ The figures are in process, with 33 rounds, about 165,000 fraud rows and 40,000 
 | `sign_flip@1` | .48, .75, .75 | .9761, .9754 |
 | `card_window-900k`, all honest: merchants; the least equal of six features | .52, .53, .52; .90, .77, .85 | |
 
-- **Not checked.** The other tables above, real processes, attacks that know this rule, and two false folds. No independent tester has seen the fix.
-- **Still open:** tables with a cell for each code, as before the shared cells. The test's table loses .013 there. Small jobs' tables are mostly noise, so the rule needs its own measurements for them.
-- **Test:** `tests/known_issues/test_flipped_counts.py`, which is an expected failure without shared cells, and `tests/trees/test_count_tables.py`.
+That rule left jobs with a cell for each code open, where the test's table lost .013. It also accepted any false table that contains the true one, such as one with added rows.
+
+## The fix for all jobs
+
+`trees/false_folds.py` replaces the overlap. The leader already estimates the counts without each fold, for the training bins. It now ranks the step rows by each of those rates, and by the rates of all folds.
+If the AUC is higher without a fold, by 1.5 standard errors and .001, the feature skips that fold, and the test repeats. It measures the damage itself, so it needs no model of the attack.
+
+- **A wrong guess:** that the legitimate step rows could stay in the counts. Each lowers its own rate, and more so in a table that a flip has shrunk. Three of 32 cases of the property test then kept a fold that cost .018.
+  A row's own count is now subtracted.
+
+These are single runs in process, in which member 1 of the test's 20 attacks with `count_inflation`. The last table has lognormal risks, so that the counts' precision matters.
+
+| Table; all honest; without the member | Attacks, with two seeds each | Lowest AUC: first fold; two folds; all three |
+|---|---|---|
+| The test's; .9764; .9761 | `sign_flip@1` and `@2`, `ipm_offset@3`, with and without shared cells | Not run; .9760; .9747 |
+| Lognormal risks; .8928; .8909 | `sign_flip@1`, `ipm_offset@3` and `@4`, `label_flip`, `isotropic_noise@0.03` | .8922; not run; .8871 |
+
+- **Left.** An equal offset in all three folds leaves none to prefer, so only screening limits it.
+- **Tests:** `tests/trees/test_flipped_counts.py`, and `test_false_folds_cost_no_more_than_skipped_ones` with four kinds of false table in one or two folds. It replaces the test of the overlap.

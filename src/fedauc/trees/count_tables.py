@@ -25,8 +25,7 @@ MIN_CELLS_PER_VALUE = 2  # Of the values in the step rows.
 CELL_COUNT_UNIT = 255  # Members receive a table's size, so it shows only a rough count of values.
 ITERATION_COUNT = 4
 MIN_CELL_DEVIATIONS = 0.3  # Of the noise. It is added to each cell, so that no share is zero.
-# Of the median fold's overlap. See journal/bugs/screening/flipped-count-passes-screening.md.
-MIN_OVERLAP_RATIO = 0.7
+PRIOR_ROW_COUNT = 3.0  # Of the rarer class. A count's noise deviation is added.
 ALL_FOLDS = np.ones(FOLD_COUNT, np.bool_)
 
 Array = NDArray[np.float64]
@@ -64,6 +63,16 @@ def compute_cells(feature: FeatureInputs, cell_count: int) -> Cells:
     return cells.reshape(FOLD_COUNT, -1)[:, :code_count]
 
 
+def list_fold_sets(is_counted: NDArray[np.bool_]) -> list[NDArray[np.bool_]]:
+    """Return the folds behind each row of `estimate_counts`."""
+    return [is_counted & (np.arange(FOLD_COUNT) != index) for index in range(FOLD_COUNT + 1)]
+
+
+def compute_prior(totals: Array, deviations: Array) -> float:
+    """Return the share that a rate adds to both classes. The arguments are by class, in rows."""
+    return float(PRIOR_ROW_COUNT / totals.min() + np.linalg.norm(deviations / totals))
+
+
 def estimate_counts(
     sums: Array, cells: Cells, deviation: float, is_counted: NDArray[np.bool_] = ALL_FOLDS
 ) -> Array:
@@ -71,10 +80,9 @@ def estimate_counts(
 
     `sums` is one class's [fold, cell]. `deviation` is the noise of a total over the folds.
     """
-    fold_sets = [is_counted & (np.arange(FOLD_COUNT) != index) for index in range(FOLD_COUNT + 1)]
     floor = MIN_CELL_DEVIATIONS * deviation / FOLD_COUNT**0.5 + 1e-6
     counts = map_in_parallel(
-        lambda folds: _divide_cells(sums[folds], cells[folds], floor), fold_sets
+        lambda folds: _divide_cells(sums[folds], cells[folds], floor), list_fold_sets(is_counted)
     )
     return np.array(counts)
 
@@ -88,19 +96,6 @@ def estimate_fold_counts(sums: Array, cells: Cells, counts: Array) -> Array:
     for fold_sums, fold_cells, values in zip(sums, cells, fold_counts, strict=True):
         values += (fold_sums - np.bincount(fold_cells, values, len(fold_sums)))[fold_cells]
     return fold_counts
-
-
-def find_consistent_folds(sums: Array, cells: Cells, counts: Array) -> NDArray[np.bool_]:
-    """Mark each fold, unless it lacks far more than the others of the rows that they predict.
-
-    The division of shared cells trusts each code's least cell, so one false table would spoil all
-    estimates. Folds are random thirds of the rows, so true tables have nearly equal overlaps.
-    """
-    overlaps = np.zeros(FOLD_COUNT)
-    for index, table in enumerate(sums):
-        predicted = np.bincount(cells[index], counts[index].clip(0) / FOLD_COUNT, len(table))
-        overlaps[index] = np.minimum(table.clip(0), predicted).sum() / (predicted.sum() + 1e-9)
-    return np.asarray(overlaps >= MIN_OVERLAP_RATIO * np.median(overlaps))
 
 
 def _divide_cells(sums: Array, cells: Cells, floor: float) -> Array:

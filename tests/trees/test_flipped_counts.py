@@ -1,4 +1,4 @@
-"""A false counting sum that passes screening defines the columns of the whole boosting stage."""
+"""A false counting sum that passes screening does not define the columns of the boosting stage."""
 
 from itertools import islice
 
@@ -28,12 +28,7 @@ def create_table(seed, class_row_count):
     return pa.table({"amount": amounts, "merchant": names, "label": labels})
 
 
-UNCHECKED_FOLDS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only folds of shared cells are compared"
-)
-
-
-@pytest.mark.parametrize("has_shared_cells", [True, pytest.param(False, marks=UNCHECKED_FOLDS)])
+@pytest.mark.parametrize("has_shared_cells", [True, False])
 def test_flipped_count_costs_no_more_than_a_skipped_one(tmp_path, monkeypatch, has_shared_cells):
     monkeypatch.setattr(counted_values, "MIN_FRAUD_CEILING", 0)
     if has_shared_cells:
