@@ -104,6 +104,6 @@ GENERATION_MUTATIONS = {
         Archiver, "_handle_write", lambda original, archiver, index, _: original(archiver, index, 0)
     ),
     "no-read-fence": _create_mutation(
-        archive_watch, "_find_later_index", lambda original, store, known_index: known_index
+        archive_watch, "_find_later_index", lambda original, store, known_index, _: known_index
     ),
 }

@@ -1,30 +1,12 @@
-"""Access that a replica does not refuse, or does not record."""
-
-import asyncio
-from contextlib import closing
+"""Access that a replica does not refuse."""
 
 import pytest
 
 from fedauc.cli.revoke import revoke_identity
-from fedauc.client.operator.async_cluster import AsyncCluster
 from fedauc.coordinator.storage.allowlist_file import ALLOWLIST_FILE
 from testing.credentials import enroll_copy
-from tests.coordinator.live_cluster import TIMEOUT_SECONDS
 from tests.coordinator.runbook import open_runbook
 from tests.support import wait_until
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a request's record is an event")
-def test_audit_trail_lists_a_read_of_the_log_and_a_new_generation(tmp_path):
-    async def read_log(directory):
-        with closing(AsyncCluster(directory, TIMEOUT_SECONDS)) as client:
-            return [entry async for entry in client.iterate_records()]
-
-    with open_runbook(tmp_path, replica_count=1) as runbook:
-        event_count = len(runbook.client.list_audit_events())
-        asyncio.run(read_log(enroll_copy(runbook.cluster.directory, "auditor", "bob").directory))
-        runbook.reconfigure_cluster()
-        assert len(runbook.client.list_audit_events()) >= event_count + 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log is not yet applied")

@@ -7,6 +7,8 @@
 - **Cause:** the deadline counted time in which no leader could have committed a version.
 - **Fix:** a job fails only once its leader has served for ten minutes, or for the deadline if that is shorter, and never while its
   version waits for the commit. A trial's 10 s count from the start of the term.
+- **A second case:** members that restart during an outage of the archive wait for a read, so no version is proposed, and the job still failed.
+  `LogWaits` now detects any proposal or read that is unanswered for a minute, and the ten minutes count from its end.
 - **Rejected:** counting only the time with a leader restarts the deadline with each process, so a job without a quorum could wait for ever.
 - **Cost:** a job without a quorum can fail up to ten minutes later. Elections at shorter intervals postpone its failure.
 - **Tests:** `tests/rounds/replica/test_deadlines.py`.

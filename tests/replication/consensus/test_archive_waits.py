@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from fedauc.replication.consensus.archive_watch import ReadFence
 from fedauc.replication.consensus.archiver import Archiver
 from fedauc.replication.contract.archive import ArchivedEntry, write_entries
 from testing.deterministic.archive import SimulatedArchive
@@ -188,3 +189,23 @@ def test_follower_reports_that_it_has_lost_the_archive():
         assert (
             bool(status.archive_error) == (not status.has_archive_access) == bool(excluded_machines)
         )
+
+
+@pytest.mark.parametrize("foreign_count", [0, 1, 50])
+def test_read_needs_few_requests_while_the_leader_writes(foreign_count):
+    """Another leader has written `foreign_count` entries after this leader's log."""
+
+    def has_object(index):
+        """The leader archives one entry, and appends one, in the time of each request."""
+        requested_indexes.append(index)
+        store.last_index += not foreign_count
+        return index <= store.last_index + (foreign_count or -1)
+
+    requested_indexes, store = [], SimpleNamespace(commit_index=100, last_index=101)
+    fence = ReadFence(SimpleNamespace(now=0.0, store=store), "archive")
+    fence.add_read(lambda: None)
+    end_index = fence.take_task().execute(SimpleNamespace(has_object=has_object))
+    if foreign_count:
+        assert end_index == 101 + foreign_count
+    else:
+        assert (end_index, len(requested_indexes)) == (102, 2)

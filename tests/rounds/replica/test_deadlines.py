@@ -35,6 +35,25 @@ def test_job_resumes_after_a_commit_has_waited_for_longer_than_its_deadline():
     assert system.get_status().job.state == "finished"
 
 
+@pytest.mark.parametrize("do_members_answer", [True, False])
+@pytest.mark.parametrize("outage_seconds", [OUTAGE_SECONDS, OUTAGE_SECONDS + 590, 6 * 3600 - 5])
+def test_job_resumes_after_restarted_members_have_waited_for_an_outage(
+    outage_seconds, do_members_answer
+):
+    system = System()
+    system.start_job(rounds=3)
+    system.log.has_majority = False
+    for member in system.members:
+        member.session.reset_history()
+        member.connect()
+    system.run_until_idle(outage_seconds)
+    system.log.has_majority = True
+    system.run_until_idle()
+    system.run_until_idle(RESUMPTION_SECONDS - 1)
+    finish_job(system, range(6 * do_members_answer))
+    assert system.get_status().job.state == ("finished" if do_members_answer else "failed")
+
+
 def test_trial_does_not_yield_while_its_members_reconnect_after_a_failover():
     system = System()
     system.start_job(rounds=3, promote=False)

@@ -34,10 +34,12 @@ from fedauc.rounds.policy.admission import group_key_changes
 from fedauc.rounds.replica.coordinator import Coordinator
 from fedauc.rounds.state.records import (
     CertificatesRevoked,
+    EventAudited,
     KeyChanged,
     MembersEnrolled,
     RetentionSet,
     VersionPromoted,
+    is_chunk_entry,
 )
 from fedauc.timeouts import TIMEOUTS
 from fedauc.training.contract.interface import Engine
@@ -241,11 +243,20 @@ class OperatorApi:
             case api.GetErasure():
                 return state.erasure
             case api.GetRecords():
-                indexes = range(request.first_index, state.applied_index + 1)
-                return take_page(map(self._log.read_entry, indexes))
+                return await self._read_entries(request.first_index, operator)
             case _:
                 return self.handlers[type(request)](request)
         return None
+
+    async def _read_entries(self, first_index: int, reader: Identity) -> list[bytes]:
+        """No held-out row leaves the replica before the audit trail names its reader."""
+        indexes = range(first_index, self._state.applied_index + 1)
+        entries = take_page(map(self._log.read_entry, indexes))
+        if any(map(is_chunk_entry, entries)):
+            subject = f"log entries {first_index} to {first_index + len(entries) - 1}"
+            index = self.leader_log.propose_record(EventAudited("read tables", [subject]), reader)
+            await self.leader_log.wait_until(lambda: self._state.applied_index >= index)
+        return entries
 
     async def _revoke_keys(self, request: api.Revoke, operator: Identity) -> None:
         """Append without an `await` after `_admit_operator`, so that no revocation is between."""

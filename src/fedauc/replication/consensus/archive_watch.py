@@ -47,7 +47,7 @@ class ReadFence:
             return None
         commit_index = self._store.commit_index
         return self.requests.create_task(
-            lambda store: _find_later_index(store, commit_index),
+            lambda store: _find_later_index(store, commit_index, lambda: self._store.last_index),
             partial(self._handle_end, len(self._unchecked_reads)),
         )
 
@@ -127,10 +127,19 @@ class SuccessorSearch:
         self._is_task_open, self._idle_seconds, self.error = False, 0.0, error
 
 
-def _find_later_index(store: ArchiveStore, known_index: int) -> int:
-    """Return the archive's last index, or `known_index` if no object follows that."""
-    has_later_entry = store.has_object(known_index + 1)
-    return archive.find_last_index(store, known_index + 1) if has_later_entry else known_index
+def _find_later_index(
+    store: ArchiveStore, known_index: int, get_last_index: Callable[[], int]
+) -> int:
+    """Return an index from `known_index` on that no object followed during this call.
+
+    A later object is usually the leader's own. The end of its log then bounds the archive's, which
+    a search would pursue for as long as the leader writes.
+    """
+    if not store.has_object(known_index + 1):
+        return known_index
+    last_index = max(get_last_index(), known_index + 1)
+    has_later_entry = store.has_object(last_index + 1)
+    return archive.find_last_index(store, last_index + 1) if has_later_entry else last_index
 
 
 def _read_later_end(store: ArchiveStore, known_index: int) -> ArchiveEnd | None:

@@ -33,6 +33,7 @@ from fedauc.rounds.messages.worker_messages import (
 )
 from fedauc.rounds.policy.admission import Admission
 from fedauc.rounds.policy.witnesses import Witnesses, describe_loss
+from fedauc.rounds.replica.log_waits import LogWaits
 from fedauc.rounds.replica.model_runtime import AbortState, ModelRuntime
 from fedauc.rounds.replica.worker_directory import WorkerDirectory
 from fedauc.rounds.roles.replica_roles import ReplicaRoles
@@ -79,6 +80,7 @@ class Coordinator:
         )
         self.serving_term = 0  # The term in which this replica answers as the leader, or 0.
         self.round_ids: Iterator[int] = itertools.count(1)
+        self.log_waits = LogWaits()
         self._checkpoint = checkpoint
         self._environment = environment
         self._log = log
@@ -153,6 +155,7 @@ class Coordinator:
         record = cast(Record, decode_record(entry))  # The leader applies what its followers do.
         index = self._log.propose_entry(entry)
         self._proposals[index] = record, entry
+        self.log_waits.start_wait(index, self._environment.get_monotonic_time())
         if isinstance(record, AllowlistRecord):
             self.admission.add_proposal(index, record)
         if is_membership_record(record):
@@ -165,9 +168,12 @@ class Coordinator:
         """Call `callback` when `state` covers every earlier commit, unless leadership is lost."""
 
         def enqueue_read() -> None:
+            waits.end_wait(enqueue_read, get_time())
             self._reads.append((self._log.get_status().commit_index, callback))
             self._deadline = -math.inf
 
+        waits, get_time = self.log_waits, self._environment.get_monotonic_time
+        waits.start_wait(enqueue_read, get_time())
         self._log.confirm_leadership(enqueue_read)
 
     def announce_job(self, request: AnnounceJob) -> None:
@@ -290,7 +296,7 @@ class Coordinator:
         if self.serving_term:
             self._workers.end_term()
         self._elected_term, self.serving_term = term, 0
-        self._proposals, self._reads = {}, []
+        self._proposals, self._reads, self.log_waits = {}, [], LogWaits()
         self._barrier_index = self._log.get_status().last_index
         self.admission.end_term()
         self._witnesses = Witnesses(self.state, self._environment.history_id)
@@ -310,6 +316,7 @@ class Coordinator:
             record: DecodedRecord | None
             if index in self._proposals:
                 record, entry = self._proposals.pop(index)
+                self.log_waits.end_wait(index, self._environment.get_monotonic_time())
             else:
                 entry = self._log.read_entry(index)
                 record = decode_record(entry)

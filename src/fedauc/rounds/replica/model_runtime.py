@@ -34,6 +34,7 @@ from fedauc.rounds.messages.worker_messages import Failure, MemberReport, Presen
 from fedauc.rounds.policy.helper_speed import HelperSpeeds
 from fedauc.rounds.policy.promotion import prepare_review
 from fedauc.rounds.policy.quorum import describe_missed_deadline
+from fedauc.rounds.replica.log_waits import LogWaits
 from fedauc.rounds.replica.model_feed import ModelFeed
 from fedauc.rounds.replica.worker_directory import WorkerDirectory
 from fedauc.rounds.state.model_state import ModelState
@@ -54,7 +55,7 @@ MIN_TIMER_SECONDS = 0.01  # The two clocks round differently.
 TRIAL_YIELD_SECONDS, MAX_TRIAL_ROUND_SECONDS = 10.0, 120.0
 MAX_QUEUED_SECONDS = 1800.0  # A trial that makes progress delays that job by at most this.
 TRIAL_CHECK_SECONDS = 1.0
-# An outage is no fault of a job, so a new leader first gives it this long to commit a version.
+# An outage is no fault of a job, so it has this long for a version after one, or an election.
 RESUMPTION_SECONDS = 600.0
 
 AbortState = Literal["failed", "cancelled"]
@@ -64,6 +65,7 @@ class Proposer(Protocol):
     """The part of `Coordinator` that a runtime uses."""
 
     serving_term: int
+    log_waits: LogWaits
     round_ids: Iterator[int]  # Shared, so that no two models have the same round or epoch ID.
 
     def propose_record(self, record: Record) -> int: ...
@@ -318,9 +320,10 @@ class ModelRuntime:
             open_seconds = self._environment.get_wall_time() - job.advanced_at
         else:
             open_seconds = now - self._advance_time
-        term_seconds, limit_seconds = now - self._term_start_time, job.round_deadline_seconds
+        resume_time = max(self._term_start_time, self._proposer.log_waits.get_outage_time(now))
+        served_seconds, limit_seconds = now - resume_time, job.round_deadline_seconds
         remaining_seconds = max(
-            limit_seconds - open_seconds, min(limit_seconds, RESUMPTION_SECONDS) - term_seconds
+            limit_seconds - open_seconds, min(limit_seconds, RESUMPTION_SECONDS) - served_seconds
         )
         self._deadline = self._get_reports().deadline
         if self._has_proposed_result(job):
@@ -334,7 +337,7 @@ class ModelRuntime:
                 self._queued_since = next_job.job_id, now
             if (queued_seconds := now - self._queued_since[1]) >= MAX_QUEUED_SECONDS:
                 self._yield_trial(job, next_job, f"delayed that job for {queued_seconds:.0f} s")
-            elif min(open_seconds, term_seconds) >= TRIAL_YIELD_SECONDS:
+            elif min(open_seconds, served_seconds) >= TRIAL_YIELD_SECONDS:
                 cause = f"no version for {open_seconds:.0f} s"
                 if self.get_job_status(job).waiting_reason.startswith("no quorum"):
                     self._yield_trial(job, next_job, f"{cause}, and no quorum")

@@ -8,6 +8,7 @@ from fedauc.protocol.audit import AuditEvent
 from fedauc.rounds.state.records import (
     CertificatesRevoked,
     DecodedRecord,
+    EventAudited,
     JobAborted,
     JobDescription,
     KeyChanged,
@@ -23,6 +24,7 @@ def create_audit_event(
 ) -> AuditEvent | None:
     """Return None for a record that the leader appends without a request."""
     time, role, name, serial = None, None, None, None
+    action: str
     match record:
         case MembersEnrolled():
             action, subjects = "enroll", list(map(_describe_enrollment, record.enrollments))
@@ -50,6 +52,8 @@ def create_audit_event(
             subjects += ["pending copies declared deleted"] * record.are_copies_deleted
         case RetentionSet(days):
             action, subjects = "set retention", [f"{days:g} days" if days else "none"]
+        case EventAudited():
+            action, subjects = record.action, record.subjects
         case _:
             return None
     if author := record.author:

@@ -94,6 +94,13 @@ class RetentionSet(BaseRecord, frozen=True):
     days: float | None  # The leader appends a `TablesErased` for each table of this age.
 
 
+class EventAudited(BaseRecord, frozen=True):
+    """An event of the audit trail that no other record holds."""
+
+    action: Literal["read tables", "reconfigure"]
+    subjects: list[str]
+
+
 class VersionsLost(BaseRecord, frozen=True):
     """No leader serves in this history any more. See `fedauc.rounds.policy.witnesses`."""
 
@@ -251,6 +258,7 @@ Record = (
     | ChunkStored
     | TablesErased
     | RetentionSet
+    | EventAudited
     | VersionsLost
     | JobQueued
     | JobStarted

@@ -22,6 +22,7 @@ from fedauc.rounds.state.records import (
     CountAnnounced,
     DecodedRecord,
     EvaluationCommitted,
+    EventAudited,
     JobAborted,
     JobDescription,
     JobQueued,
@@ -95,6 +96,7 @@ class ClusterState(msgspec.Struct):
     # In the order of the job IDs, which count from 1.
     job_model_names: SpilledList[str] = create_spilled_field(str)
     audit_events: SpilledList[AuditEvent] = create_spilled_field(AuditEvent)
+    reconfiguration_index: int = 0  # Of the newest of those events that is a `reconfigure`.
     erasure: Erasure = Erasure()
     copy_deletion_index: int = 0  # Of the newest `TablesErased` with `are_copies_deleted`.
     later_erased_indexes: frozenset[int] = frozenset()  # Of chunks after `erasure.last_index`.
@@ -204,6 +206,8 @@ class ClusterState(msgspec.Struct):
             self._erase_tables(record)
         elif isinstance(record, VersionsLost):
             self.version_loss = record
+        elif isinstance(record, EventAudited) and record.action == "reconfigure":
+            self.reconfiguration_index = self.applied_index
         elif isinstance(record, RetentionSet):
             self.erasure = msgspec.structs.replace(self.erasure, retention_days=record.days)
         elif record and (model := self.find_record_model(record)):
