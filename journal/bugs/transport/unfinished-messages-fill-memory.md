@@ -12,6 +12,8 @@
   - The length of the last valid update. No update has completed when a large model's first ones arrive.
 - **A wrong measurement.** The benchmark's long messages had no credit, so workers had refused them from their first header since flow control was added.
   They now use credit. Its default of 50 hostile members beside 300 is over a tenth, and raises the usual length: nothing was closed.
+- **Measured:** with 30 hostile members beside 300, a worker grew from 231 to 308 MiB, and without the fix from 229 to 403 (one run of 15 s each, on a busy machine).
+  The disconnected members sent their messages again, 1.3 GB in all.
 - **Cost:** if nine members have nearly sent 4 MiB each before a tenth have announced such a length, one reconnects and sends again. That can happen only in the first such round since the replica's start.
 - **Left:** a subscribed member can hold two complete updates of a future version, which is 8 MiB per model.
 - **Tests:** `tests/transport/test_long_messages.py`. It replaces an expected failure in which all twenty members were hostile, which no limit can tell from a large job.

@@ -110,7 +110,8 @@ def test_replicas_refuse_exactly_the_requests_that_the_role_lacks(cluster, role)
     assert asyncio.run(list_refused_requests()) == expected
     actions = [event.action for event in cluster.client.list_audit_events()[event_count:]]
     expected_actions = ["enroll", "revoke", "promote", "erase", "set retention"]
-    assert actions == (expected_actions if role == "operator" else [])
+    read_actions = ["read tables"] * (role != "analyst")
+    assert actions == (expected_actions if role == "operator" else []) + read_actions
 
 
 @pytest.mark.parametrize("role", ["analyst", "auditor"])
