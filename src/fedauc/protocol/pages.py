@@ -22,3 +22,8 @@ def take_page(items: Iterable[Item]) -> list[Item]:
         if (byte_count := byte_count + len(msgspec.msgpack.encode(item))) >= MAX_PAGE_BYTES:
             break
     return page
+
+
+def shorten_text(text: str, text_count: int) -> str:
+    """Return the start of `text`, so that `text_count` such texts fit one page."""
+    return text.encode()[: MAX_PAGE_BYTES // text_count].decode(errors="ignore")

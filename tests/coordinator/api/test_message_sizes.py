@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -50,6 +51,29 @@ def test_jobs_and_audit_events_arrive_in_pages(monkeypatch):
     assert asyncio.run(cluster.list_jobs("default")) == state.list_jobs()
     assert asyncio.run(cluster.list_audit_events()) == list(state.audit_events)
     assert max(client.response_sizes) < 2 * PAGE_BYTES
+
+
+def test_versions_with_many_findings_arrive_in_pages(monkeypatch):
+    async def list_versions():
+        return [item.version async for page in cluster.watch_job(1) for item in page.versions]
+
+    def get_summary(model_name, version):
+        reader = client.system.coordinator.get_model().record_reader
+        summary = reader.summarize_version(*reader.read_version(version))
+        findings = [api.MemberFinding("bank", "exclude", "reason")] * 1000
+        return msgspec.structs.replace(summary, findings=findings)
+
+    async def get_job_status(job):
+        return api.JobStatus(job, declined_members={str(index): "é" * 1000 for index in range(50)})
+
+    monkeypatch.setattr(pages, "MAX_PAGE_BYTES", PAGE_BYTES)
+    monkeypatch.setattr("fedauc.client.operator.async_cluster.save_seen_version", Mock())
+    client, cluster = ConnectedClient(), AsyncCluster.__new__(AsyncCluster)
+    cluster._connection = client
+    client.api._get_summary, client.api._get_job_status = get_summary, get_job_status
+    assert asyncio.run(list_versions()) == [1, 2]
+    summary_bytes = len(msgspec.msgpack.encode(get_summary("default", 2)))
+    assert max(client.response_sizes) < summary_bytes + 2 * PAGE_BYTES
 
 
 @pytest.mark.parametrize("reconnection_count", [0, 1])

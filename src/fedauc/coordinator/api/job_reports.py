@@ -11,6 +11,7 @@ from fedauc.coordinator.api.job_margin import describe_margin
 from fedauc.protocol.data_report import MAX_FINDING_COUNT
 from fedauc.protocol.job_report import JobReport, MemberOutcome
 from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES, Job
+from fedauc.protocol.pages import shorten_text
 from fedauc.rounds.policy.member_outcomes import MemberOutcomes
 from fedauc.rounds.replica.coordinator import Coordinator
 from fedauc.rounds.state.record_reader import RecordReader
@@ -90,7 +91,7 @@ class _JobReader:
             boosting=self.boosting.outcome,
             promoted_version=None,
             manual_promotions=[],
-            members=_limit_data_findings(outcomes),
+            members=limit_outcomes(outcomes),
         )
 
 
@@ -140,8 +141,13 @@ class JobReports:
         )
 
 
-def _limit_data_findings(outcomes: list[MemberOutcome]) -> list[MemberOutcome]:
-    """Keep each member's first findings, the most severe, so that the report fits a message."""
+def limit_outcomes(outcomes: list[MemberOutcome]) -> list[MemberOutcome]:
+    """Keep the start of each member's detail, and its first findings, so that a report fits."""
+    detail_count = sum(bool(item.detail) for item in outcomes) or 1
+    outcomes = [
+        msgspec.structs.replace(item, detail=shorten_text(item.detail, detail_count))
+        for item in outcomes
+    ]
     count = MAX_FINDING_COUNT
     while count and len(msgspec.msgpack.encode(outcomes)) > MAX_OUTCOME_BYTES:
         count //= 2

@@ -26,7 +26,7 @@ from fedauc.protocol.operator_errors import (
     StaleRequestError,
     UnavailableError,
 )
-from fedauc.protocol.pages import take_page
+from fedauc.protocol.pages import shorten_text, take_page
 from fedauc.protocol.promoted_model import encode_stored_model
 from fedauc.replication.contract.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.leader.submission import find_request_owner
@@ -336,7 +336,10 @@ class OperatorApi:
         for version in versions[: api.MAX_PAGE_SIZE]:
             summaries.append(self._get_summary(job.model_name, version))
             await asyncio.sleep(0)  # Reading old versions must not delay a round.
-        return api.Progress(status, summaries)
+        declines = status.declined_members
+        declines = {name: shorten_text(text, len(declines)) for name, text in declines.items()}
+        status = msgspec.structs.replace(status, declined_members=declines)
+        return api.Progress(status, take_page(summaries))
 
     async def _get_job_status(self, job: api.Job) -> api.JobStatus:
         if not job.has_ended:
