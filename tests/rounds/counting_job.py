@@ -13,6 +13,7 @@ from fedauc.training.contract.boosting_broadcast import decode_boosting_broadcas
 from fedauc.trees.request import decode_request
 from testing.job_records import create_start_record
 from tests.rounds.harness import System
+from tests.simulation.checker.support import History, MemoryRecorder
 from tests.training.regional_merchants import (
     NETWORK_ROUND_COUNT,
     SETTINGS,
@@ -36,8 +37,10 @@ class CountingJob:
         ]
         member_rows = [*consortium.members, *small_members]
         self.system = system = System([rows.row_counts for rows in member_rows])
+        self._recorder = MemoryRecorder()
         for member, rows in zip(system.members, member_rows, strict=True):
             member.rows = rows
+            self._recorder.start_member(member)
         (plan, chunks), coordinator = consortium.create_job(SETTINGS), system.coordinator
         for chunk in chunks:
             coordinator.propose_record(ChunkStored(chunk, "default"))
@@ -61,6 +64,12 @@ class CountingJob:
             return apply_sum(driver, opened, timer)
 
         monkeypatch.setattr(TrainingDriver, "apply_sum", record_sum)
+
+    def list_violations(self):
+        recorder = self._recorder
+        return History(
+            recorder.events, self.system.log.entries, recorder.payloads
+        ).list_violations()
 
     def get_fold_index(self):
         return read_fold_index(self.system.list_records()[-1].snapshot)

@@ -12,8 +12,7 @@
   - Recovering the lost sum from the helper. The leader's share would have to be in the log first, and a failure of both would still lose it.
 - **Cost:** one more commit in each counting round. A crash repeats the round as before. If it coincides with a member's departure, it adds one round, and a skipped fold cost
   one `card_window` job .0002 AUC and .006 recall.
-- **Open:** two openings with the same members can still differ in a member's screening weight, and so show that part of its counts.
-  A leader of 0.5.0 announces nothing, so the round that is open at an upgrade can still have two sets of members. Only a state-machine test shows that.
-  A crash together with a departure skipped a fold in 7 of 28 jobs that aimed at it, and cost .0006 to .004 AUC. All three have expected failures.
+- **Fixed later:** [other weights in a repetition, and the count that is open at an upgrade](count-repeated-with-other-weights.md).
+- **Open:** a crash together with a departure skipped a fold in 7 of 28 jobs that aimed at it, and cost .0006 to .004 AUC.
 - **Tests:** `tests/rounds/leader/test_counted_members.py`. Seven of its nine cases fail without the fix. The tester's script now exits with 0.
   With a counted feature patched into the `boosting` schedules, 433 seeds had no violation. They had 26 closed repetitions, and 7 skipped folds.

@@ -55,8 +55,7 @@ class Screener:
             _compute_mean_products(plan, products, units),
             partial(plan.compute_level_ratios, min_sum_rows=request.min_sum_rows),
         )
-        levels = plan.compute_levels(multipliers, request.min_sum_rows)
-        levels = plan.close_unprotected_classes(levels)
+        levels = plan.compute_opened_levels(multipliers, request.min_sum_rows)
         checksums = _compute_checksums(plan, products, levels)
         return ScreeningResult(levels.tobytes(), checksums.tobytes(), reply)
 

@@ -38,6 +38,7 @@ class Summaries(NamedTuple):
     score_codes: NDArray[np.int16]  # Concatenated by update, then by class.
     lacks_required_members: bool = False  # If so, the sum must stay closed. See `LeaderAggregator`.
     follows_rotation: NDArray[np.bool_] | bool = False  # By update.
+    earlier_terms: bytes = b""  # See `create_plan`. Empty if `lacks_required_members`.
 
 
 def compute_histogram(score_codes: NDArray[np.int16]) -> NDArray[np.uint8]:

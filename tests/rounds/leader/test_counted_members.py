@@ -1,9 +1,14 @@
-"""A fold's counts are opened with one set of members, whatever restarts between two openings."""
+"""A fold's counts are opened with one set of members and weights, whatever restarts."""
 
 import numpy as np
 import pytest
 
 from fedauc.masking.plan import SumPlan
+from fedauc.rounds.leader.job_leader import JobLeader
+from fedauc.training.boosting import trainer as boosting
+from fedauc.training.boosting.counting import CountingSchedule
+from fedauc.training.boosting.trainer import BoostingTrainer
+from fedauc.training.engine import TrainingEngine
 from fedauc.trees.columns import FOLD_COUNT
 from tests.rounds.counting_job import ALL_MEMBERS, LARGE_MEMBERS, SMALL_MEMBERS, CountingJob
 from tests.training.regional_merchants import (
@@ -57,6 +62,7 @@ def test_each_fold_has_one_member_set_after_random_restarts_and_absences(job, se
         job.run_round([*LARGE_MEMBERS, *small_members], loses_version=generator.random() < 0.4)
     assert job.system.get_status().job.state == "running"
     assert [len(set(job.openings[index])) for index in range(FOLD_COUNT)] == [1] * FOLD_COUNT
+    assert job.list_violations() == []
 
 
 def run_closed_round(job, monkeypatch, loses_version=False):
@@ -78,3 +84,77 @@ def test_closed_repetition_still_requires_the_members_of_the_lost_sum(job, monke
     run_closed_round(job, monkeypatch)
     job.run_round(ALL_MEMBERS[:-1])
     assert job.openings == {0: [ALL_MEMBERS]}
+
+
+def scale_update(update, factor):
+    update.gradients[:] *= factor
+    return update
+
+
+def test_fold_is_skipped_if_screening_rejects_a_member_of_its_lost_sum(job, monkeypatch):
+    job.run_round(ALL_MEMBERS, loses_version=True)
+    member = job.system.members[-1]
+    update = member.compute_update
+    monkeypatch.setattr(member, "compute_update", lambda: scale_update(update(), -30))
+    job.run_round(ALL_MEMBERS)
+    job.run_round(ALL_MEMBERS)
+    assert job.coefficients[0][-1, 0] > 0
+    assert job.openings == {0: [ALL_MEMBERS]} and job.get_fold_index() == 1
+    assert job.list_violations() == []
+
+
+def run_screened_round(job, monkeypatch, multipliers, loses_version=False):
+    screen_products = TrainingEngine.screen_products
+
+    def replace_multipliers(*arguments):
+        return np.array(multipliers), screen_products(*arguments)[1]
+
+    with monkeypatch.context() as patch:
+        patch.setattr(TrainingEngine, "screen_products", replace_multipliers)
+        job.run_round(ALL_MEMBERS, loses_version)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_repeated_count_has_the_weights_of_the_lost_sum(job, monkeypatch, seed):
+    generator = np.random.default_rng(seed)
+    for loses_version in True, True, False:
+        multipliers = np.r_[generator.uniform(0.85, 1, 3), generator.uniform(0.5, 1, 2)]
+        run_screened_round(job, monkeypatch, multipliers, loses_version)
+    assert len(job.coefficients) == 3 and job.get_fold_index() == 1
+    np.testing.assert_allclose(job.coefficients[1:], [job.coefficients[0]] * 2, rtol=1e-6)
+    assert job.list_violations() == []
+
+
+def test_member_without_weight_in_the_lost_sum_gets_none_in_its_repetition(job, monkeypatch):
+    run_screened_round(job, monkeypatch, [1, 1, 1, 1, 0], loses_version=True)
+    job.run_round(ALL_MEMBERS)
+    assert job.get_fold_index() == 1 and not job.coefficients[1][-1].any()
+
+
+def test_repetition_stays_closed_if_a_batch_has_another_scale(job, monkeypatch):
+    job.run_round(ALL_MEMBERS, loses_version=True)
+    member = job.system.members[-1]
+    compute_update = member.compute_update
+
+    def compute_smaller_batch():
+        update = compute_update()
+        update.batch_sizes = 40, 40
+        update.score_codes = tuple(codes[:40] for codes in update.score_codes)
+        return update
+
+    monkeypatch.setattr(member, "compute_update", compute_smaller_batch)
+    job.run_round(ALL_MEMBERS)
+    assert job.openings == {0: [ALL_MEMBERS]} and job.get_fold_index() == 0
+
+
+def test_count_that_release_0_5_0_may_have_opened_is_skipped(consortium, monkeypatch):
+    with monkeypatch.context() as patch:  # That release has none of these three.
+        patch.setattr(JobLeader, "_announce_count", lambda *arguments: iter(()))
+        patch.setattr(boosting, "create_counting_schedule", lambda _: CountingSchedule(30))
+        patch.setattr(BoostingTrainer, "_is_count_unannounced", lambda _: False)
+        job = CountingJob(consortium, monkeypatch)
+        job.run_round(ALL_MEMBERS, loses_version=True)
+    job.system.restart()  # The upgraded leader.
+    result = job.finish_job(ALL_MEMBERS[:-1])
+    assert job.openings == {0: [ALL_MEMBERS], 1: [ALL_MEMBERS[:-1]], 2: [ALL_MEMBERS[:-1]]}
+    assert result.holdout_auc > 0.84

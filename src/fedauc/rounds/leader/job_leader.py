@@ -10,6 +10,9 @@ import math
 from collections.abc import Callable, Iterator
 from functools import partial
 
+import numpy as np
+from numpy.typing import NDArray
+
 from fedauc.masking.codec import UpdateCodec
 from fedauc.masking.leader import EpochMembers, LeaderAggregator
 from fedauc.masking.plan import SumPlan
@@ -123,26 +126,38 @@ class JobLeader(EpochLeader):
         request = yield from self._driver.create_request()
         plan, vectors = self._job.plan, request.vectors
         codec = UpdateCodec(vectors.get_matrix().shape[1], request.gradient_norms)
-        required_members = self._list_counted_members(request.fold_index)
+        earlier = self._get_announcement(request.fold_index)
         aggregator = LeaderAggregator(
-            self._members, base_version, codec, vectors, required_members, request.is_due
+            self._members,
+            base_version,
+            codec,
+            vectors,
+            earlier.member_indexes,
+            request.is_due,
+            earlier.terms,
         )
         limits = len(plan.row_ceilings), plan.settings.min_sum_rows
         self._prepared = request, MaskedSum(self._epochs, aggregator, *limits)
 
-    def _list_counted_members(self, fold_index: int | None) -> list[int]:
-        counted_members = self._state.job_state.counted_members
-        return [] if fold_index is None else counted_members.get(fold_index, [])
+    def _get_announcement(self, fold_index: int | None) -> CountAnnounced:
+        """Return one without members and terms if no sum of `fold_index` has been opened."""
+        announcements, empty = (
+            self._state.job_state.count_announcements,
+            CountAnnounced(0, 0, [], b""),
+        )
+        return empty if fold_index is None else announcements.get(fold_index, empty)
 
-    def _announce_count(self, fold_index: int | None, plan: SumPlan) -> Steps[None]:
-        """Commit the members of a fold's first sum, because its version may never commit."""
-        if fold_index is not None and plan.base_weights.any():
-            yield from self._commit_counted_members(fold_index, plan.member_indexes.tolist())
-
-    def _commit_counted_members(self, fold_index: int, member_indexes: list[int]) -> Steps[None]:
-        if self._list_counted_members(fold_index) != member_indexes:
-            self._propose_record(CountAnnounced(self._job.job_id, fold_index, member_indexes))
-        while self._list_counted_members(fold_index) != member_indexes:
+    def _announce_count(
+        self, fold_index: int, plan: SumPlan, levels: NDArray[np.uint8]
+    ) -> Steps[None]:
+        """Commit the weights of a fold's sum, because its version may never commit."""
+        if not levels.any():
+            return
+        terms = plan.describe_opening(levels, self._get_announcement(fold_index).terms)
+        record = CountAnnounced(self._job.job_id, fold_index, plan.member_indexes.tolist(), terms)
+        if self._get_announcement(fold_index) != record:
+            self._propose_record(record)
+        while self._get_announcement(fold_index) != record:
             yield math.inf
 
     def _propose_iterate(self, snapshot: Snapshot) -> None:
@@ -167,11 +182,8 @@ class JobLeader(EpochLeader):
         while self._prepared is None:
             yield math.inf
         fold_index = self._prepared[0].fold_index
-        is_announced = bool(self._list_counted_members(fold_index))
-        announce = partial(self._announce_count, None if is_announced else fold_index)
+        announce = None if fold_index is None else partial(self._announce_count, fold_index)
         opened, updates, masking = yield from self._round.run(*self._prepared, generator, announce)
-        if fold_index is not None and not is_announced and not any(masking.levels):
-            yield from self._commit_counted_members(fold_index, [])  # Nothing was opened.
         snapshot = yield from self._driver.apply_sum(opened, timer)
         self.participation.select_deferred_members(snapshot.is_waiting_round)
         if not (snapshot.is_final or snapshot.is_repeated) and self._epochs.successor_id is None:

@@ -30,7 +30,7 @@ from fedauc.training.contract.interface import OpenedSum
 
 
 class MaskedSum:
-    """Call `add_updates` and `request_screening`, then `open_sum` once `is_openable`."""
+    """Call `add_updates`, `request_screening` and `request_opening`, then `open_sum`."""
 
     def __init__(
         self,
@@ -89,7 +89,11 @@ class MaskedSum:
         request = self.aggregator.create_screening_request(plan, self._min_sum_rows, context)
         self._screener_id = epochs.awaited_screener_id = screener_id
         epochs.send_request(screener_id, ScreenGroups(epochs.epoch_id, epochs.helper_id, request))
-        opening = OpenScores(epochs.epoch_id, self.aggregator.version, plan.data)
+
+    def request_opening(self) -> None:
+        """The helper opens nothing before this, even if it has the screener's levels."""
+        epochs = self._epochs
+        opening = OpenScores(epochs.epoch_id, self.aggregator.version, self._plan.data)
         epochs.send_request(epochs.helper_id, opening)
 
     def list_updates(self) -> list[UpdateRecord]:

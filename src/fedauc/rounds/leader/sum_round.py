@@ -1,10 +1,11 @@
 """One round's sum: it takes the first update of each member, and opens only a screened sum."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedauc.masking.plan import SumPlan
 from fedauc.masking.shares import SumShare
@@ -80,11 +81,12 @@ class SumRound:
         request: SumRequest,
         masked_sum: MaskedSum,
         generator: np.random.Generator,
-        record_plan: Callable[[SumPlan], Iterable[float]] = lambda plan: (),
+        announce_sum: Callable[[SumPlan, NDArray[np.uint8]], Steps[None]] | None = None,
     ) -> Steps[SumResult]:
         """Collect, screen and open. `masked_sum` belongs to `request`; `generator` is secret.
 
-        No replica can open the sum before the steps of `record_plan` have ended.
+        No replica can open the sum before the steps of `announce_sum` have ended. It receives the
+        plan and the screener's levels.
         """
         environment, timer = self._environment, self.timer
         self._context.participation.record_due_terms(request.is_due)
@@ -98,8 +100,9 @@ class SumRound:
         summaries, key_indexes = masked_sum.aggregator.summarize_updates()
         has_screener = self._context.epochs.can_screen_small_groups(screener_id)
         planned = request.plan_sum(summaries, key_indexes, has_screener, generator)
-        yield from record_plan(planned.plan)
         masked_sum.request_screening(planned.plan, planned.screening_request, screener_id)
+        if announce_sum is None:
+            masked_sum.request_opening()
         requests = masked_sum.create_sum_requests()
         for worker_index, message in requests.items():
             environment.send([worker_index], message)
@@ -110,6 +113,9 @@ class SumRound:
         self._context.stage_updates(updates)
         while (screening := masked_sum.screening) is None:
             yield math.inf
+        if announce_sum:
+            yield from announce_sum(planned.plan, np.frombuffer(screening.levels, np.uint8))
+            masked_sum.request_opening()
         timer.record_phase("decide")
 
         environment.send(list(requests), SumGradients(screening.levels))

@@ -84,7 +84,7 @@ class GroupsScreened(Message, frozen=True):
 
 
 class OpenScores(Message, frozen=True):
-    """Leader to helper, together with `ScreenGroups`. It fixes the round's plan."""
+    """Leader to helper, after `ScreenGroups`. It fixes the round's plan."""
 
     version: int
     plan: bytes

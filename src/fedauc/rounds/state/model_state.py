@@ -76,7 +76,7 @@ class JobState(msgspec.Struct):
 
     snapshot_index: int = 0  # The log index of the newest snapshot.
     repetition_index: int = 0  # That of the newest `RoundRepeated` after it, or 0.
-    counted_members: dict[int, list[int]] = {}  # By fold index, from its `CountAnnounced`.
+    count_announcements: dict[int, CountAnnounced] = {}  # The newest, by fold index.
     pool_indexes: dict[int, int] = {}  # The log index of each version in its pool.
     report_indexes: list[int] = []  # Those of its `MembersReported`.
     members_with_new_data: set[str] = set()
@@ -261,7 +261,7 @@ class ModelState(msgspec.Struct):
                 self.evaluated.update({update.member_index: update for update in record.updates})
                 self._end_job(state="finished", evaluation=summarize_result(record.result))
             case CountAnnounced() if running_job and running_job.job_id == record.job_id:
-                job_state.counted_members[record.fold_index] = record.member_indexes
+                job_state.count_announcements[record.fold_index] = record
             case RoundRepeated():
                 self._require_running_job(record.attempt.job_id)
                 job_state.repetition_index = self.applied_index

@@ -210,14 +210,12 @@ class RoundRepeated(BaseRecord, frozen=True):
 
 
 class CountAnnounced(BaseRecord, frozen=True):
-    """Precedes the first opening of a fold's counts. Any other opening has the same members.
-
-    Without members, it withdraws the announcement of a sum that screening left closed.
-    """
+    """Precedes the first opening of a fold's counts. Any other opening has the same weights."""
 
     job_id: int
     fold_index: int
     member_indexes: list[int]
+    terms: bytes  # From `SumPlan.describe_opening`.
 
 
 class EvaluationCommitted(BaseRecord, frozen=True):

@@ -119,7 +119,7 @@ class LogChecker:
             case RoundRepeated() if job and record.attempt.job_id == self._job_id:
                 self._check_attempt(job, record.attempt)
             case CountAnnounced() if job and record.job_id == self._job_id:
-                job.payload_checker.add_announcement(record.fold_index, record.member_indexes)
+                job.payload_checker.add_announcement(record)
             case VersionPromoted():
                 self.promotions.add_manual_promotion(self._index, record.promotion)
             case JobAborted() if job and record.job_id == self._job_id:

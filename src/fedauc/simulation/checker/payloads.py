@@ -23,7 +23,7 @@ from fedauc.simulation.checker.masked_sum import (
     MAX_OVERSIZED_SHARE_GAIN,
     Payload,
 )
-from fedauc.simulation.checker.records import JobSpec, Snapshot, VersionCommitted
+from fedauc.simulation.checker.records import CountAnnounced, JobSpec, Snapshot, VersionCommitted
 from fedauc.simulation.checker.rotation import RotationChecker
 from fedauc.simulation.checker.sum_noise import (
     NOISE_TOLERANCE,
@@ -35,6 +35,7 @@ from fedauc.simulation.checker.suspects import SuspectTracker, find_suspect_viol
 from fedauc.simulation.checker.violations import Rule, Violations
 from fedauc.simulation.checker.weights import ClassWeights
 
+OPENED_TERM = np.dtype([("weight", "<u4"), ("level", "u1"), ("scale_rows", "<u2")])
 POOL_HEADER = struct.Struct("<II")
 POOL_GROUP = struct.Struct("<qIfHH")
 POOL_FORMAT_VERSION = 2
@@ -84,16 +85,19 @@ class PayloadChecker:
         self._is_waiting_round = snapshot.is_waiting_round
         self._violations = violations
         self._suspects, self._has_closed_count = SuspectTracker(), False
-        self._counted_members: dict[int, list[int]] = {}  # By fold index, as the log announced.
-        self._opened_folds: set[int] = set()
+        self._announcements: dict[int, CountAnnounced] = {}  # The newest, by fold index.
+        self._is_fold_declared = False  # A snapshot of 0.5.0 has no `fold_index`.
         self._pool: dict[int, NDArray[np.int64]] = {}  # Each entry's scoring version, newest first.
 
-    def add_announcement(self, fold_index: int, member_indexes: list[int]) -> None:
-        """Only an empty list withdraws an announcement, and only before a version has opened it."""
-        if member_indexes:
-            self._counted_members.setdefault(fold_index, member_indexes)
-        elif fold_index not in self._opened_folds:
-            self._counted_members.pop(fold_index, None)
+    def add_announcement(self, record: CountAnnounced) -> None:
+        """A later announcement of a fold may only add a class."""
+        earlier = self._announcements.setdefault(record.fold_index, record)
+        old, new = (np.frombuffer(x.terms, OPENED_TERM).reshape(-1, 2) for x in (earlier, record))
+        is_opened = old["weight"].any(axis=0)
+        if earlier.member_indexes != record.member_indexes or (old != new)[:, is_opened].any():
+            detail = f"job {record.job_id} announces two different sums of fold {record.fold_index}"
+            self._violations.add_violation("coefficients", detail)
+        self._announcements[record.fold_index] = record
 
     def check_version(
         self,
@@ -111,7 +115,7 @@ class PayloadChecker:
         is_dominated &= not self._is_waiting_round
         lacks_members = member_weights.values.any(axis=1).sum() > class_weights.any(axis=1).sum()
         try:
-            is_dominated |= self._check_count(record, member_indexes, lacks_members)
+            is_dominated |= self._may_close_count(record, lacks_members)
             payloads = [
                 masked_sum.unmask_payload(*fields, update.base_version, encoded_length)
                 for update, fields in zip(record.updates, sent, strict=True)
@@ -130,9 +134,17 @@ class PayloadChecker:
             class_weights = (factors > 0) * limit_short_batches(
                 class_weights, batch_sizes, self._broadcast, round_rows, member_count
             )
-            weights = self._check_levels(
-                record, payloads, class_weights, batch_sizes, factors, is_dominated
-            )
+            announced = self._read_announced_weights(record)
+            levels = np.frombuffer(record.masking.levels, np.uint8).reshape(-1, 2)
+            if announced is not None and 1 in levels.max(axis=0):  # A class repeats a lost sum.
+                weights = announced.astype(np.float64)
+                self._suspects.record_version(record)
+            else:
+                weights = self._check_levels(
+                    record, payloads, class_weights, batch_sizes, factors, is_dominated
+                )
+            if announced is not None and (weights != announced).any():
+                self._add_violation("coefficients", record, "differs from the announced weights")
             self._check_aggregate(record, payloads, weights, batch_sizes)
             if not is_repeated:
                 self._check_pool_entries(record, payloads)
@@ -141,25 +153,31 @@ class PayloadChecker:
         self._gradient_norms = record.snapshot.gradient_norms
         self._broadcast = record.snapshot.broadcast
         self._is_waiting_round = record.snapshot.is_waiting_round
+        self._is_fold_declared = record.snapshot.fold_index is not None
 
-    def _check_count(
-        self, record: VersionCommitted, member_indexes: list[int], lacks_members: bool
-    ) -> bool:
+    def _may_close_count(self, record: VersionCommitted, lacks_members: bool) -> bool:
         """Return whether the round counts a fold, and has a reason to leave its sum closed."""
-        if (fold_index := _read_fold_index(self._broadcast)) is None:
-            return False
-        counted_members = self._counted_members.get(fold_index, [])
-        if any(record.masking.levels):
-            self._opened_folds.add(fold_index)
-            if counted_members != member_indexes:
-                detail = f"opens fold {fold_index} with other members than the log announced"
-                self._add_violation("coefficients", record, detail)
+        if (fold_index := _read_fold_index(self._broadcast)) is None or any(record.masking.levels):
             return False
         # Once in a job, a counting round may stay closed until absent members return.
         may_close = lacks_members and not self._has_closed_count
-        may_close |= not set(counted_members).issubset(member_indexes)
+        may_close |= fold_index in self._announcements or not self._is_fold_declared
         self._has_closed_count |= may_close
         return may_close
+
+    def _read_announced_weights(self, record: VersionCommitted) -> NDArray[np.uint32] | None:
+        """Return the weights of an opened count's terms, or None for any other round."""
+        if (fold_index := _read_fold_index(self._broadcast)) is None:
+            return None
+        levels = np.frombuffer(record.masking.levels, np.uint8).reshape(-1, 2)
+        announcement = self._announcements.get(fold_index)
+        if announcement and announcement.member_indexes == [u.member_index for u in record.updates]:
+            weights = np.frombuffer(announcement.terms, OPENED_TERM).reshape(-1, 2)["weight"]
+            return np.asarray(weights * levels.any(axis=0))
+        if levels.any():
+            detail = f"opens fold {fold_index} with other members than the log announced"
+            self._add_violation("coefficients", record, detail)
+        return None
 
     def _add_violation(self, rule: Rule, record: VersionCommitted, detail: str) -> None:
         self._violations.add_violation(rule, f"version {record.version} {detail}")

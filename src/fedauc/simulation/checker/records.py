@@ -49,6 +49,7 @@ class Snapshot(msgspec.Struct):
     findings: list[Finding]
     is_final: bool
     is_waiting_round: bool = False
+    fold_index: int | None = None
     suspects: list[int] = []
     skipped_members: list[int] = []
     multipliers: bytes = b""
@@ -199,6 +200,7 @@ class CountAnnounced(BaseRecord):
     job_id: int
     fold_index: int
     member_indexes: list[int]
+    terms: bytes
 
 
 class JobAborted(BaseRecord):

@@ -1,8 +1,8 @@
 """When the rounds that count large vocabularies run.
 
-Invariant: each fold's sum is opened with one set of members, in a waiting round. A second sum would
-differ from the first by exactly the values of the members that one of them lacks, and so reveal
-those values. If a crash loses a sum and one of its members stays absent, the fold is skipped.
+Invariant: each fold's sum is opened with one set of members and weights, in a waiting round. A
+second sum would differ from the first by the values of the members whose weights differ, and so
+reveal those values. If a crash loses a sum and its repetitions stay closed, the fold is skipped.
 
 While members are absent, rounds without the counted columns run instead. The absent members' share
 of the rows limits the count of those rounds, as it limits the loss from counting without them.
@@ -29,7 +29,9 @@ class CountingSchedule(msgspec.Struct):
     postponed_round_count: int = 0
     is_postponed: bool = False  # Whether the next round counts no fold.
     has_closed_round: bool = False
-    incomplete_round_count: int = 0  # Consecutive counts that lacked a member of an earlier sum.
+    incomplete_round_count: int = 0  # Consecutive repetitions of a lost sum that stayed closed.
+    # False in a state of 0.5.0, whose leader may have opened the next sum without announcing it.
+    has_announcements: bool = False
 
     def must_close(self, participation: Participation, member_indexes: NDArray[np.int64]) -> bool:
         """Return whether the sum of `member_indexes` is to stay closed."""
@@ -39,11 +41,11 @@ class CountingSchedule(msgspec.Struct):
         departed_members = np.setdiff1d(indexes, [*member_indexes, *self.absent_members])
         return participation.compute_accepted_share(departed_members.tolist()) >= MIN_CLOSING_SHARE
 
-    def record_count(self, lacks_required_members: bool) -> bool:
+    def record_count(self, is_failed_repetition: bool) -> bool:
         """Return whether to skip the counting round's fold."""
-        round_count = (self.incomplete_round_count + 1) * lacks_required_members
+        round_count = (self.incomplete_round_count + 1) * is_failed_repetition
         self.incomplete_round_count = round_count % MAX_INCOMPLETE_ROUND_COUNT
-        return round_count == MAX_INCOMPLETE_ROUND_COUNT
+        return round_count == MAX_INCOMPLETE_ROUND_COUNT or not self.has_announcements
 
     def record_round(
         self, participation: Participation, is_waiting_round: bool, is_closed: bool = False
@@ -60,4 +62,4 @@ class CountingSchedule(msgspec.Struct):
 
 
 def create_counting_schedule(round_limit: int) -> CountingSchedule:
-    return CountingSchedule(min(round_limit, MAX_STAGE_LENGTH))
+    return CountingSchedule(min(round_limit, MAX_STAGE_LENGTH), has_announcements=True)

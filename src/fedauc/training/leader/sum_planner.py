@@ -217,6 +217,7 @@ class SumPlanner(ABC, Generic[Prepared]):
             is_suspect=is_suspect,
             is_closed=is_dominated | is_closed,
             weight_factors=factors,
+            earlier_terms=summaries.earlier_terms,
         )
         # A rotated term stands for more rows, so that a later sum of all terms gets enough noise.
         held_row_counts = summaries.row_counts.clip(max=MAX_DECLARED_ROW_COUNT // factors.clip(1))
@@ -270,14 +271,16 @@ class SumPlanner(ABC, Generic[Prepared]):
         levels = planned.plan.compute_levels(decision.multipliers, self._settings.min_sum_rows)
         unscreened_rows = planned.plan.measure_rows(np.full_like(levels, FULL_LEVEL))
         self._sum_history.record_sum(planned.plan.measure_rows(levels), unscreened_rows)
-        opened_levels = planned.plan.close_unprotected_classes(levels)
-        lacks_noise = bool((opened_levels != levels).any())
+        opened_levels = planned.plan.compute_opened_levels(
+            decision.multipliers, self._settings.min_sum_rows
+        )
+        is_withheld = bool(levels[opened_levels == 0].any())
         is_oversized = planned.plan.find_oversized_classes(
             decision.multipliers, self._settings.min_sum_rows
         )
         needs_batch_limits = bool((is_oversized & ~self._has_batch_limits).any())
         self._has_batch_limits |= is_oversized
-        is_deferred = lacks_noise or needs_batch_limits or planned.lacks_members
+        is_deferred = is_withheld or needs_batch_limits or planned.lacks_members
         is_closed = is_deferred and not opened_levels.any()
         is_plausible = is_closed or (
             # A sum that wrapped around has no coefficients.
