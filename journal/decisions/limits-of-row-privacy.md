@@ -26,3 +26,15 @@ The fit needs 30 cold starts with different seeds on the same rows, which the ru
 | `test_job_without_ceilings_trains_on_one_large_holder_and_five_single_rows`, `test_job_trains_if_the_only_member_with_ceilings_has_28_fraud_rows` | Accepted after one declaration. Without ceilings, those members' messages equal those of members who inflate their counts. `test_job_that_lacks_verified_rows_trains_once_all_members_have_ceilings` checks the error's remedy, and that it works |
 | `test_sums_of_30_jobs_do_not_identify_an_outlier_among_20_candidates` | Open. Its observer knows all other rows. Hiding from it needs about ten times the noise, by calculation |
 | `test_liar_does_not_put_honest_members_into_small_groups_with_two_replicas` | Open. Groups that each omit one member could find the liar, but would void up to one round per member. That was not built |
+
+## What follows from the trust model
+
+| Limit | Why no fix exists within it |
+|---|---|
+| One member dominates a sum | [The step is then a known function of its gradient](../bugs/training/dominated-sums.md) |
+| Two replicas read every update | An update has two shares, so that any two live replicas of three can finish a round. A set that can open a sum can open it with one member's weight alone. Resisting two would stop training whenever one replica is down |
+| A leader with the authority's key counts as two | Members accept any helper key that the authority has certified, and have no other source of identity |
+| A leader deviates | It chooses the weights at which members compute, and can invent the other members of a sum. A second check of the boosting noise would not stop it, because the requested cells and coefficients are its own too |
+| Nobody verifies a member's noise | A check would have to see one member's vector, or a proof about it. A member that omits its noise exposes the others only by its own share of the variance, which it could subtract anyway if it colludes with a replica |
+
+These are arguments, and no measurement.

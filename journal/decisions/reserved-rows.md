@@ -116,4 +116,4 @@ a key that Spark had written as `1.0082099E7` changed its part. New rules expand
 ## Still open
 
 The forged filter (`tests/known_issues/test_report_filter.py`). Members could hide the count of matches by repeating other rows, but a repeated row is
-easier to recover from the sums. Refusing all filters would end the protection of one-line jobs.
+easier to recover from the sums. Refusing all filters would end the protection of one-line jobs. [Three more defenses](../bugs/data/report-filter-reveals-transactions.md) failed.
