@@ -9,30 +9,12 @@ from testing.in_process import Consortium, run_rounds
 from testing.window_bank import ROW_COUNT, WindowBank
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check compares the classes")
-def test_day_whose_labels_are_offset_by_a_row_is_not_used(tmp_path):
-    bank = WindowBank(tmp_path, fraud_count=100)
-    bank.run_day(lambda columns: {"label": np.roll(columns["label"], 1)}, fraud_count=100)
-    assert bank.row_count == (len(bank.paths) - 1) * ROW_COUNT
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the day cannot be told apart")
-def test_inverted_day_without_a_date_is_not_used(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a file of refunds")
+def test_negated_day_without_a_date_is_not_used(tmp_path):
     bank = WindowBank(tmp_path, day_count=0)
     tables = {f"part-{index}": bank.draw_table() for index in range(5)}
-    tables["part-5"] = bank.draw_table(lambda columns: {"label": ~columns["label"]})
+    tables["part-5"] = bank.draw_table(lambda columns: {"amount": -columns["amount"]})
     assert bank.count_excluded_rows(tables) == ROW_COUNT
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the older days look negated")
-def test_days_before_a_rising_column_reaches_zero_are_used(tmp_path):
-    def set_range(low, high):
-        return lambda columns: {"risk": bank.generator.uniform(low, high, len(columns["label"]))}
-
-    bank = WindowBank(tmp_path, day_count=0)
-    bank.fit_spec(set_range(0, 7))
-    tables = {f"day-{day}": bank.draw_table(set_range(day - 7, day - 6)) for day in range(14)}
-    assert bank.count_excluded_rows(tables) == 0
 
 
 def create_consortium(lost_count):

@@ -54,3 +54,76 @@ def test_file_with_its_own_date_is_left_out_only_with_the_volume_of_a_day(
     tables = {f"day-{day}-{part}": bank.draw_table() for day in range(4) for part in range(4)}
     tables |= {f"day-4-{part}": bank.draw_table(REVERSALS[name]) for part in range(part_count)}
     assert bank.count_excluded_rows(tables) == (0 if part_count == 1 else 4 * ROW_COUNT)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_day_with_offset_labels_is_left_out_unless_it_is_allowed(tmp_path, seed):
+    bank = WindowBank(tmp_path, seed, day_count=0)
+    tables = {f"day-{day}": bank.draw_table(fraud_count=100) for day in range(10)}
+    assert bank.count_excluded_rows(tables) == 0
+    tables[f"day-{seed}"] = bank.draw_table(
+        lambda columns: {"label": np.roll(columns["label"], 1)}, fraud_count=100
+    )
+    assert bank.count_excluded_rows(tables) == ROW_COUNT
+    extend_consent(bank.directory, findings=["label_offset"])
+    assert bank.count_excluded_rows(tables) == 0
+
+
+def create_new_pattern(columns):
+    """The fraud rows differ from the legitimate ones only in their channel."""
+    return {"label": columns["channel"] == "atm"}
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_days_with_other_fraud_or_without_any_signal_are_used(tmp_path, seed):
+    def shuffle_labels(columns):
+        return {"label": bank.generator.permutation(columns["label"])}
+
+    def add_ordinary_fraud(columns):
+        return {"label": np.arange(len(columns["label"])) < 450}
+
+    bank = WindowBank(tmp_path, seed, day_count=0)
+    tables = {f"day-{day}": bank.draw_table(fraud_count=150) for day in range(6)}
+    tables["day-6"] = bank.draw_table(create_new_pattern, fraud_count=0)
+    tables["day-7"] = bank.draw_table(add_ordinary_fraud, 1000, fraud_count=0)
+    assert bank.count_excluded_rows(tables) == 0
+    tables = {f"day-{day}": bank.draw_table(shuffle_labels, fraud_count=100) for day in range(8)}
+    assert bank.count_excluded_rows(tables) == 0
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_file_without_a_date_is_left_out_if_it_is_inverted_but_not_if_it_has_cases(tmp_path, seed):
+    def create_cases(columns):
+        """The cleared alerts resemble the usual fraud, and the cases have a new pattern."""
+        channels = np.where(columns["label"], columns["channel"], "atm")
+        return {"label": ~columns["label"], "channel": channels}
+
+    bank = WindowBank(tmp_path, seed, day_count=0)
+    tables = {f"part-{index}": bank.draw_table() for index in range(5)}
+    assert bank.count_excluded_rows(tables | {"cases": bank.draw_table(create_cases)}) == 0
+    inverted = bank.draw_table(REVERSALS["label_excess"])
+    assert bank.count_excluded_rows(tables | {"part-5": inverted}) == ROW_COUNT
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize(
+    "compute_mean",
+    [
+        lambda day: day - 6.5,
+        lambda day: 2 * day - 12,
+        lambda day: 5 * np.cos(2 * np.pi * day / 7),
+        lambda day: 6 * np.sin(2 * np.pi * day / 14),
+    ],
+    ids=["trend", "steep_trend", "weekly_cycle", "slow_cycle"],
+)
+def test_days_of_a_column_that_crosses_zero_are_used(tmp_path, sign, compute_mean):
+    def set_range(low, high):
+        return lambda columns: {
+            "risk": sign * bank.generator.uniform(low, high, len(columns["label"]))
+        }
+
+    bank = WindowBank(tmp_path, day_count=0)
+    bank.fit_spec(set_range(0, 7))
+    ranges = [(compute_mean(day) - 0.5, compute_mean(day) + 0.5) for day in range(14)]
+    tables = {f"day-{day}": bank.draw_table(set_range(*item)) for day, item in enumerate(ranges)}
+    assert bank.count_excluded_rows(tables) == 0

@@ -8,6 +8,6 @@
   resemble the other days' other class. With `member_faults --first-seed 200`, both mistakes are now left out in all 20 seeds of the three dated layouts,
   and no other cell changed.
 - **Rejected, without a run:** the swapped counts alone. A month's cases in a file with the date of its export can have them too.
-- **Left:** files without dates, a single file, and labels that are offset by a row. A channel whose fraud resembles its legitimate rows looks like the last.
+- **Left:** see [offset labels and files without dates](offset-labels-train.md).
 - **Cost:** none for a member without a file of mostly fraud.
 - **Tests:** `tests/member/test_reversed_days.py`.

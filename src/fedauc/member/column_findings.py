@@ -35,7 +35,7 @@ from fedauc.data.partitions.samples import Partition, RowCounts, sum_row_counts
 from fedauc.data.partitions.summary import PartitionSummary, summarize_partitions
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_finding import PartitionFinding
-from fedauc.member.reversed_days import is_negated, select_whole_days
+from fedauc.member.reversed_days import changes_gradually, is_negated, select_whole_days
 from fedauc.protocol.data_report import DataFinding
 
 # The operator chooses the categories, so an exact share of unknown values would answer any count
@@ -76,7 +76,9 @@ def check_columns(
         if kind == "scale" and column not in map(normalize_column_name, spec.ranges):
             faults = _list_unit_faults(results, holdout.values[columns.index(column)], partitions)
         if kind == "distribution":
-            faults = _list_sign_faults(results, holdout.values[columns.index(column)], partitions)
+            index = columns.index(column)
+            values = {entry.partition: entry.summary.values[index, 1] for entry in entries}
+            faults = _list_sign_faults(results, holdout.values[index], values)
         # Files that a column divides, as by date, differ from the table in both directions.
         if faults or kind != "distribution" or len({item.shift.direction for item in results}) == 1:
             yield _summarize_results(column, faults or results, bool(faults), partitions)
@@ -197,12 +199,14 @@ def _list_unit_faults(
 
 
 def _list_sign_faults(
-    results: list[_Result], holdout_values: Values, partitions: list[Partition]
+    results: list[_Result], holdout_values: Values, values: dict[Partition, Values]
 ) -> list[_Result]:
     negated = [
         item for item in results if item.partitions and is_negated(item.values, holdout_values)
     ]
-    found = set(select_whole_days({p for item in negated for p in item.partitions}, partitions))
+    found = set(select_whole_days({p for item in negated for p in item.partitions}, list(values)))
+    if not found or changes_gradually(found, values):
+        return []
     return [item for item in negated if found.issuperset(item.partitions)]
 
 

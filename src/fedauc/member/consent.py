@@ -27,7 +27,8 @@ CONSENT_FILE = "consent.toml"
 MAX_LISTED_COLUMN_COUNT = 5
 WAIVABLE_KINDS = (
     *("scale", "distribution", "missing_values", "unknown_values", "zero_values", "flag_spelling"),
-    *("label_rate", "label_excess", "label_spelling", "unchanged", "volume", "copies"),
+    *("label_rate", "label_excess", "label_offset", "label_spelling"),
+    *("unchanged", "volume", "copies"),
 )
 
 

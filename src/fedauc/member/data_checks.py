@@ -25,7 +25,7 @@ from fedauc.member.count_findings import check_copies, check_labels, compare_cou
 from fedauc.member.data_history import MAX_OLDER_JOB_COUNT, DataHistory, JobRecord, PartitionRecord
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_finding import PartitionFinding
-from fedauc.member.reversed_days import check_inverted_labels
+from fedauc.member.reversed_days import check_inverted_labels, check_offset_labels
 from fedauc.protocol.data_report import DataFinding
 
 # A file that holds a 30-day window with this many fraud rows gains one on 99% of the days.
@@ -62,6 +62,7 @@ def check_partitions(
     findings = [
         *check_labels(partitions, spec, row_ceilings),
         *check_inverted_labels(filled),
+        *check_offset_labels(filled),
         *check_columns(filled, spec, row_limits),
         *check_flags(filled, spec),
         *map(_create_consent_finding, consent.list_refused_columns(spec.optional_columns)),
