@@ -2,11 +2,11 @@ import numpy as np
 import pytest
 
 from benchmarks.quality.member_auc_falls import run_trial
-from fedauc.client.jobs.holdout_checks import list_recent_columns
+from fedauc.client.jobs.recent_values import list_recent_findings
 from fedauc.rounds.policy.model_comparison import MAX_AUC_LOSS
 from fedauc.rounds.state.member_evidence import estimate_member_auc
 from fedauc.training.contract.settings import TrainingSettings
-from testing.split_tables import create_table, create_window, read_table, set_column
+from testing.split_tables import create_table, read_table, set_column
 from tests.rounds import promotions
 from tests.rounds.false_scores import encode_entries
 from tests.rounds.harness import System
@@ -45,16 +45,8 @@ def test_first_table_that_labels_half_of_its_fraud_as_legitimate_is_not_promoted
     assert not promotions.run_job(System(promotions.ROW_COUNTS)).is_promoted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no day shows the newest rows")
-def test_required_column_of_the_last_rows_is_measured_without_a_timestamp(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a table sorted by channel")
+def test_column_of_the_last_rows_of_a_first_table_without_a_timestamp_is_measured(tmp_path):
     values = np.where(np.arange(14_000) < 13_000, np.nan, np.arange(14_000) % 50)
-    assert list_recent_columns(
-        read_table(tmp_path, set_column(create_table(0, 14_000), "new", values))
-    )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only missing values are compared")
-def test_category_that_only_the_newest_day_has_is_measured(tmp_path):
-    releases = np.where(np.arange(14_000) < 13_000, np.resize(["v7", "v8"], 14_000), "v9")
-    table = set_column(create_window(0, 14, 1000), "app_release", releases)
-    assert list_recent_columns(read_table(tmp_path, table))
+    table = set_column(create_table(0, 14_000), "new", values)
+    assert list_recent_findings(read_table(tmp_path, table), None)

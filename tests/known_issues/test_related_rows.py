@@ -1,9 +1,6 @@
 """No declared key shows that two rows are related: journal/decisions/trained-row-record.md."""
 
-from zoneinfo import ZoneInfo
-
 import numpy as np
-import pyarrow as pa
 import pytest
 
 from fedauc.data.features.spec import FeatureSettings
@@ -22,7 +19,6 @@ from testing.split_tables import (
     write_daily_files,
     write_table,
 )
-from tests.data.splitting.support import ZONE_PATTERNS, format_times
 
 CARD_DAY = create_card_day(0, 0, 600, 3000).drop_null()
 
@@ -36,12 +32,6 @@ def list_fraud_cards(table):
 def test_rows_of_one_card_are_in_one_part(tmp_path):
     parts = mark_parts(read_table(tmp_path, CARD_DAY, id_column=ID_COLUMN))
     assert set.isdisjoint(*(list_fraud_cards(CARD_DAY.filter(mask)) for mask in parts))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal rows may be independent")
-def test_first_table_without_ids_that_repeats_most_rows_is_recognized(tmp_path):
-    table = create_table(0).drop_columns(ID_COLUMN)
-    assert read_table(tmp_path, pa.concat_tables([table, *[table[:1400]] * 4])).copy_count > 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the filter has only report rows")
@@ -72,12 +62,3 @@ def test_late_chargeback_adds_no_legitimate_row_in_a_split_by_directories(tmp_pa
         write_daily_files(path, table.filter(table["label"]), "b.parquet", delay_days)
         counts.append(load_member_rows(path, spec, "label", (10**5, 10**5), 0).row_counts[1])
     assert counts[0] == counts[1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offsets name no zone")
-def test_table_with_offsets_before_abbreviations_reserves_the_days_of_members_in_utc(tmp_path):
-    settings = {"id_column": ID_COLUMN, "has_member_rows": True, "reference_fraction": 0.75}
-    table = create_window(0, 20)
-    zoned_table = format_times(table, ZONE_PATTERNS["go"], ZoneInfo("America/New_York"))
-    zoned, typed = (read_table(tmp_path, item, **settings) for item in (zoned_table, table))
-    assert (mark_parts(zoned)[0] == mark_parts(typed)[0]).all()

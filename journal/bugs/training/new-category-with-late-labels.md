@@ -1,10 +1,23 @@
-# A new category with late labels gives thresholds that are too strict (open)
+# A new category with late labels gave thresholds that were too strict
 
 - **Found by:** an independent model tester of the fix for [new columns](new-column-with-late-labels.md).
 - **Symptom:** an `app_release` column had a new value on the newest of 14 days, whose fraud was 25% reported. The job was
   promoted. On live rows its threshold for 0.1% gave 0.017% and 0.015% false positives in two runs, and the recall fell
   from .18 to .12. Release 0.5.0 gave 0.025%, and a control without the new value 0.084%.
 - **Cause:** as for a new column. The check compares only the shares of missing values.
-- **Fix:** none was built. The promotion would have to measure the alert rate of the newest rows, whose days the leader
-  does not receive. A required column that the newest days lack stayed within the limit, at 0.042% to 0.049%.
-- **Test:** `test_category_that_only_the_newest_day_has_is_measured`, an expected failure.
+- **A second case:** a new required column was measured only in a split by day.
+- **Fix:** the leader needs no days. The client finds the values that the newest of 16,384 sampled legitimate rows have
+  far more often, and sends hashes of their inputs (`client/jobs/recent_values.py`). The leader replaces the column by
+  other rows' values, and measures the shift as it does for a new column. Any timestamp gives the days, whichever key
+  splits the table. Without one, a column or category is recent if the promoted model lacks it.
+- **Valid tables.** A weekday is also frequent in the newest rows, so a value whose daily share has already risen and
+  fallen is skipped. That shows only from 8 days on. A column's recent values are measured together, because each of
+  30 new campaigns may have a third of the mean alert rate. Without days, only a lower rate counts: a new category with 1% of
+  the rows and a true risk would otherwise keep the model that lacks it.
+- **Rejected without a run:** comparing the newest day's alert rate with the table's. A weekend would fail that.
+- **A changed guess.** Only a lower rate counted at first, since late labels cannot raise it. But a control with prompt
+  labels gave 0.26% at the threshold for 0.1%, so with days both directions count.
+- **Left:** a first job without a timestamp. Its table equals one that is [sorted by channel](../client/sorted-table-has-recent-column.md).
+- **Cost:** the client encodes 16,384 more rows. With recent values, the last version has two more scoring passes. A value
+  that truly changes the newest rows' alert rate threefold delays the promotion until it is no longer recent.
+- **Tests:** `tests/client/jobs/test_recent_values.py`, and `test_recent_values_are_found_if_they_change_their_rows_alert_rate` and the two after it.

@@ -16,7 +16,7 @@ def _describe_check(result: JobCheck) -> Iterator[str]:
     spec, version = result.feature_spec, result.promoted_version
     yield "held-out table: {:,} fraud and {:,} legitimate rows".format(*result.row_counts)
     yield f"warm start: {f'version {result.parent_version}' if result.parent_version else 'none'}"
-    for rule in spec.split.list_selecting_rules() if spec.split else ():
+    for rule in spec.split.list_selecting_rules()[:1] if spec.split else ():
         yield f"reference rows: {rule.reference_fraction:.0%}, selected by {rule.describe_key()}"
     if spec.member_rule:
         yield "members train only on the rows that this rule selects"

@@ -147,7 +147,7 @@ def check_offset_labels(entries: Sequence[CacheEntry]) -> Iterator[PartitionFind
 
 def _locate_classes(entries: Sequence[CacheEntry], others: Sequence[CacheEntry]) -> Values:
     """Return [entry, class] of the positions between the classes of `others`, or NaN."""
-    usual = np.ma.median(_stack_quantiles(others), axis=0)
+    usual = np.ma.median(_stack_quantiles(others), axis=0)  # type: ignore[no-untyped-call]
     fraud, legitimate = usual
     spreads = np.ma.masked_equal(usual.ptp(axis=(0, 2)), 0)[:, None]
     direction = (fraud - legitimate) / spreads

@@ -9,6 +9,7 @@ from fedauc.protocol.message import Message, Number
 
 MAX_FINDING_COUNT = 32
 MAX_FINDING_LENGTH = 500
+MAX_VALUE_HASH_COUNT = 100
 LABEL_RATE, SHARED_ROWS = "label_rate", "shared_rows"  # The kinds that have a `fraud_count`.
 
 
@@ -22,6 +23,10 @@ class DataFinding(msgspec.Struct, frozen=True, kw_only=True):
     is_gross: bool = False  # Whether that difference affects most values.
     is_steady: bool = False  # Whether the member's earlier jobs had the same condition.
     fraud_count: Number = 0  # Estimated: the lost labels, or the rows shared with the report.
+    # Only in a held-out table's finding: `compute_row_hashes` of the values' inputs.
+    value_hashes: (
+        Annotated[list[int], msgspec.Meta(max_length=MAX_VALUE_HASH_COUNT)] | msgspec.UnsetType
+    ) = msgspec.UNSET
 
 
 class FilterMatches(msgspec.Struct, frozen=True):

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from fedauc.data.batches.batch import Batch
 from fedauc.data.encoding.row_ids import hash_ids, mark_float_ids
+from fedauc.data.holdout.parts import extend_report_filter
 from fedauc.data.partitions.loading import count_member_rows, load_member_rows
 from testing.card_tables import ID_COLUMN
-from testing.split_tables import create_window, read_table, set_column, write_table
+from testing.split_tables import create_window, mark_parts, read_table, set_column, write_table
 
 WRITERS = {
     "pandas": lambda id_: f"{id_},0",
@@ -52,18 +53,37 @@ def test_other_ids_keep_their_hashes():
 
 
 @pytest.mark.parametrize("has_member_rows", [None, True])
+@pytest.mark.parametrize("has_timestamp", [False, True])
 @pytest.mark.parametrize("is_table_rewritten", [False, True])
-def test_member_leaves_out_the_same_rows_in_any_spelling(
-    tmp_path, has_member_rows, is_table_rewritten
+def test_member_leaves_out_the_report_rows_in_any_spelling(
+    tmp_path, has_member_rows, has_timestamp, is_table_rewritten
 ):
-    plain = create_window(0, 12, 500).drop_columns(["event_time"])
+    plain = create_window(0, 12, 500).drop_columns([] if has_timestamp else ["event_time"])
     rewritten = rewrite_ids(plain, WRITERS["pandas"])
     table = rewritten if is_table_rewritten else plain
-    spec = read_table(tmp_path, table, id_column=ID_COLUMN, has_member_rows=has_member_rows).spec
+    holdout = read_table(tmp_path, table, id_column=ID_COLUMN, has_member_rows=has_member_rows)
+    spec, is_report = extend_report_filter(holdout).spec, mark_parts(holdout)[0]
 
     def count_rows(table, spec):
         path = write_table(tmp_path / "member.parquet", table)
-        return load_member_rows(path, spec, "label", (10**5, 10**5), 0).row_counts
+        return sum(load_member_rows(path, spec, "label", (10**5, 10**5), 0).row_counts)
 
-    expected = count_rows(table, replace(spec, expands_float_ids=None))  # As in 0.5.0.
-    assert sum(expected) < len(table) and count_rows(rewritten, spec) == expected
+    # Members of 0.5.0 ignore `expands_float_ids`. The filter also matches 1% of the other rows.
+    for member_spec in spec, replace(spec, expands_float_ids=None):
+        assert count_rows(table.filter(is_report), member_spec) == 0
+        assert count_rows(table.filter(~is_report), member_spec) > 0.97 * (~is_report).sum()
+    other = plain if is_table_rewritten else rewritten
+    if is_table_rewritten and has_member_rows and not has_timestamp:  # The rule keeps the spelling.
+        is_report &= holdout.labels
+    assert count_rows(other.filter(is_report), spec) == 0
+
+
+def test_chargeback_matches_its_transaction_if_the_held_out_table_has_float_ids(tmp_path):
+    plain = create_window(0, 12, 500)
+    spec = read_table(tmp_path, rewrite_ids(plain, WRITERS["pandas"]), id_column=ID_COLUMN).spec
+    later, directory = create_window(20, 1, 500), tmp_path / "member"
+    directory.mkdir()
+    write_table(directory / "a.parquet", set_column(later, "label", np.ones(500, bool)))
+    transactions = set_column(rewrite_ids(later, WRITERS["pandas"]), "label", np.zeros(500, bool))
+    write_table(directory / "b.parquet", transactions)
+    assert load_member_rows(directory, spec, "label", (10**5, 10**5), 0).row_counts[1] == 0

@@ -6,14 +6,18 @@ from zoneinfo import ZoneInfo
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import FeatureSettings
 from fedauc.data.holdout.reading import read_holdout
 from fedauc.data.partitions.loading import load_member_rows
+from fedauc.data.splitting.hashed_table import HashedTable
+from fedauc.data.splitting.trained_rows import mark_trained_rows
 from testing.card_tables import ID_COLUMN
 from testing.split_tables import (
     create_window,
+    mark_parts,
     read_table,
     set_column,
     write_daily_files,
@@ -61,19 +65,64 @@ def test_timestamp_with_a_zone_has_its_day_in_utc(tmp_path, pattern):
     assert_equal_counts_or_refusal(tmp_path, spec, table)
 
 
-@pytest.mark.parametrize("pattern", ZONE_PATTERNS.values(), ids=ZONE_PATTERNS)
+def format_local_times(table, pattern, zone_name="America/New_York"):
+    pattern = ZONE_PATTERNS[pattern].replace("America/New_York", zone_name)
+    return format_times(table, pattern, ZoneInfo(zone_name))
+
+
+def count_report_rows(directory, holdout, table, is_release_0_5=False):
+    """Return how many report rows a member with `table` trains on, by the split rule alone."""
+    spec = replace(holdout.spec, report_filter=None)
+    if is_release_0_5:
+        spec = replace(spec, member_rule=replace(spec.member_rule, time_zone=None))
+    path = write_table(directory / "member.parquet", table.filter(mark_parts(holdout)[0]))
+    return sum(count_trained_rows(path, spec))
+
+
+@pytest.mark.parametrize("pattern", ZONE_PATTERNS)
 def test_table_with_named_zones_keeps_the_days_of_release_0_5(tmp_path, pattern):
     """Its members and its stored rules give such a timestamp the day that it spells."""
-    results = []
-    for item in pattern, "%Y-%m-%d":
-        holdout_table, member_table = (
-            format_times(table, item, ZoneInfo("America/New_York"))
-            for table in (HOLDOUT_TABLE, MEMBER_TABLE)
-        )
-        holdout = read_table(tmp_path, holdout_table, **SETTINGS)
-        path = write_table(tmp_path / "member.parquet", member_table)
-        results.append((holdout.row_hashes.tolist(), count_trained_rows(path, holdout.spec)))
-    assert results[0] == results[1]
+    table = format_local_times(HOLDOUT_TABLE, pattern)
+    dates = format_times(HOLDOUT_TABLE, "%Y-%m-%d", ZoneInfo("America/New_York"))
+    holdout, expected = (read_table(tmp_path, item, **SETTINGS) for item in (table, dates))
+    (is_report, is_reference), expected_parts = mark_parts(holdout), mark_parts(expected)
+    assert (is_reference == expected_parts[1]).all() and (is_report <= expected_parts[0]).all()
+    assert is_report.sum() > 0.75 * expected_parts[0].sum()
+    assert count_report_rows(tmp_path, holdout, table, is_release_0_5=True) == 0
+
+
+@pytest.mark.parametrize("member_zone", ["UTC", "Asia/Tokyo", "America/New_York"])
+@pytest.mark.parametrize("patterns", [("go", "go"), ("oracle", "oracle"), ("java", "trino")])
+def test_no_member_trains_on_the_report_of_a_table_with_several_zones(
+    tmp_path, patterns, member_zone
+):
+    halves = HOLDOUT_TABLE[::2], HOLDOUT_TABLE[1::2]
+    zones = "America/New_York", "Europe/Berlin"
+    table = pa.concat_tables(map(format_local_times, halves, patterns, zones))
+    holdout = read_table(tmp_path, table, **SETTINGS)
+    assert mark_parts(holdout)[0].mean() > 0.15
+    member_table = format_local_times(pa.concat_tables(halves), "java", member_zone)
+    assert count_report_rows(tmp_path, holdout, member_table) == 0
+    assert count_report_rows(tmp_path, holdout, table, is_release_0_5=True) == 0
+    is_trained = mark_trained_rows(holdout.spec.split, create_hasher(holdout), holdout.labels)
+    assert (is_trained != mark_parts(holdout)[0]).all()
+
+
+def create_hasher(holdout):
+    columns = holdout.batches[0].cells.column_names
+    return HashedTable(holdout.batches, holdout.labels, columns).hash_keys
+
+
+def test_warm_chain_reports_no_day_that_members_trained_on_in_an_earlier_zone(tmp_path):
+    zones, spec, tables = ["America/New_York", "Etc/UTC", "America/New_York"], None, []
+    for zone in zones:
+        tables.append(format_local_times(HOLDOUT_TABLE, "trino", zone))
+        holdout = read_table(tmp_path, tables[-1], parent_spec=spec, **SETTINGS)
+        assert not holdout.warm_start_error and mark_parts(holdout)[0].mean() > 0.15
+        for table in tables:
+            assert count_report_rows(tmp_path, holdout, table) == 0
+            assert count_report_rows(tmp_path, holdout, table, is_release_0_5=True) == 0
+        spec = holdout.spec
 
 
 @pytest.mark.parametrize("table_pattern", ["java", "trino"])

@@ -53,5 +53,21 @@ def test_sample_of_the_hashes_still_shows_that_many_rows_have_trained(monkeypatc
 def test_rows_with_one_id_are_one_unit_of_an_interval(tmp_path, copy_count):
     table = create_table(0).take(np.r_[:1500, :copy_count])
     holdout = read_table(tmp_path, table, id_column=ID_COLUMN)
-    group_ids = compute_group_ids(holdout.row_hashes, holdout.spec.split.rules[0])
+    group_ids = compute_group_ids(holdout.row_hashes, holdout.labels, holdout.spec.split.rules[0])
     assert len(table if group_ids is None else np.unique(group_ids)) == 1500
+
+
+@pytest.mark.parametrize("copy_count", [0, 1, 4])
+def test_copies_without_an_id_are_one_unit_of_an_interval(tmp_path, copy_count):
+    table = create_table(0).drop_columns(ID_COLUMN).take(np.r_[:1500, *[range(1400)] * copy_count])
+    holdout = read_table(tmp_path, table)
+    group_ids = compute_group_ids(holdout.row_hashes, holdout.labels, holdout.spec.split.rules[0])
+    assert len(table if group_ids is None else np.unique(group_ids)) == 1500
+
+
+@pytest.mark.parametrize("value_count", [3, 20, 100])
+def test_equal_rows_of_coarse_columns_are_independent(tmp_path, value_count):
+    values = np.random.default_rng(0).integers(value_count, size=(2, 5000))
+    holdout = read_table(tmp_path, {"a": values[0], "b": values[1], "label": np.arange(5000) < 500})
+    rule = holdout.spec.split.rules[0]
+    assert compute_group_ids(holdout.row_hashes, holdout.labels, rule) is None

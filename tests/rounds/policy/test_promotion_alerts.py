@@ -6,11 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.data.features.spec import FeatureSpec, NumericFeature
+from fedauc.data.encoding.rows import compute_row_hashes
+from fedauc.data.features.spec import CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, Promotion, SubmitJob
-from fedauc.rounds.policy.model_comparison import RECENT_COLUMN
+from fedauc.rounds.policy.model_comparison import NEW_CATEGORY, RECENT_COLUMN, RECENT_VALUE
 from fedauc.rounds.state.records import ChunkStored, compute_digest
 from fedauc.training.holdout.chunks import encode_holdout_chunks
 from fedauc.training.holdout.optional_columns import OptionalColumnEffects
@@ -176,6 +177,51 @@ def test_columns_that_few_rows_have_are_found_if_they_change_those_rows_alert_ra
     effects = OptionalColumnEffects(settings, spec, weights.tobytes(), chunks)
     assert effects.list_shifting_columns() == list(names if shift else ())
     assert not effects.list_unmeasured_columns()
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("recent_share", [0.02, 1 / 14, 0.5])
+@pytest.mark.parametrize("shift", [-0.7, 0, 0.7])
+def test_recent_values_are_found_if_they_change_their_rows_alert_rate(seed, recent_share, shift):
+    """The rows with those values also have a lower `a`, which is no effect of the values."""
+    knots, generator = (-5.0, 5.0), np.random.default_rng(seed)
+    spec = FeatureSpec((NumericFeature("a", knots, knots), CategoricalFeature("b", (*"wxyz",))))
+    is_recent = generator.random(len(LABELS)) < recent_share
+    indicators = np.eye(4, dtype=np.float32)
+    block = indicators[generator.integers(2, size=len(LABELS)) + 2 * is_recent]
+    rows = np.float32(np.c_[generator.standard_normal(len(LABELS)) - is_recent, block])
+    weights = np.float32([1, -0.1, 0.1, shift, shift, 0]).tobytes()
+    effects = OptionalColumnEffects(
+        ModelSettings(hidden_sizes=()),
+        spec,
+        weights,
+        encode_holdout_chunks(rows, LABELS),
+        recent_values={"b": compute_row_hashes(indicators[2:]).tolist()},
+    )
+    assert np.sign(effects.measure_value_shifts()["b"]) == np.sign(shift)
+
+
+@pytest.mark.parametrize("kind", [RECENT_VALUE, NEW_CATEGORY])
+def test_higher_alert_rate_of_a_value_counts_only_if_the_newest_days_have_it(system, kind):
+    features, hashes = FEATURES.copy(), compute_row_hashes(np.float32([[1.5]])).tolist()
+    features[-300:, 1] = 1.5
+    finding = DataFinding(kind=kind, column="b", text="", value_hashes=hashes)
+    promotion = run_alert_job(system, features=features, findings=[finding])
+    assert ("some values of the column 'b'" in promotion.reason) == (kind == RECENT_VALUE)
+
+
+def test_acceptance_of_a_recent_value_ends_with_its_fault(system):
+    features, hashes = FEATURES.copy(), compute_row_hashes(np.float32([[-5]])).tolist()
+    features[-300:, 1] = -5
+    finding = DataFinding(kind=RECENT_VALUE, column="b", text="", value_hashes=hashes)
+    options = {"features": features, "findings": [finding]}
+    promotion = run_alert_job(system, **options)
+    assert not promotion.is_promoted and "some values of the column 'b'" in promotion.reason
+    promote_version(system, 16, "accept")
+    assert "'b'" not in run_alert_job(system, **options).reason
+    run_alert_job(system)
+    promote_version(system, 32, "without the fault")
+    assert "some values of the column 'b'" in run_alert_job(system, **options).reason
 
 
 def keep_column_in_rows(row_count):

@@ -128,7 +128,8 @@ def _include_trained_rows(
 
 def _list_report_groups(holdout: SplitHoldout, is_report: Mask) -> ClusterIds | None:
     assert holdout.spec.split is not None
-    if (ids := compute_group_ids(holdout.row_hashes, holdout.spec.split.rules[0])) is None:
+    ids = compute_group_ids(holdout.row_hashes, holdout.labels, holdout.spec.split.rules[0])
+    if ids is None:
         return None
     return np.concatenate([ids[is_report & mask] for mask in (holdout.labels, ~holdout.labels)])
 

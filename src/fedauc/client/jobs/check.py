@@ -4,6 +4,7 @@ import msgspec
 
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.client.jobs.baseline import score_baseline
+from fedauc.client.jobs.recent_values import list_recent_findings
 from fedauc.client.jobs.submission import (
     adapt_job_table,
     check_chunk_count,
@@ -55,7 +56,8 @@ def check_job(
         create_spec_model(settings, holdout.spec)  # Checks the parameter count.
     scored = score_baseline(spec, promoted, holdout) if promoted else None
     findings, error = (scored.findings, scored.baseline.error) if scored else ([], "")
-    findings = split_findings + findings
+    recent_findings = list_recent_findings(holdout, promoted.feature_spec if promoted else None)
+    findings = split_findings + recent_findings + findings
     return JobCheck(
         feature_spec=create_member_spec(holdout.spec),
         row_counts=(int(holdout.labels.sum()), int((~holdout.labels).sum())),

@@ -28,7 +28,6 @@ from fedauc.data.encoding.rows import Holdout
 from fedauc.data.errors import DataError
 from fedauc.data.features.column_statistics import (
     MIN_CONTINUOUS_DISTINCT_COUNT,
-    MIN_SHARE_INCREASE,
     MIN_STANDARD_ERRORS,
     TableStatistics,
     find_shifts,
@@ -36,17 +35,15 @@ from fedauc.data.features.column_statistics import (
 from fedauc.data.features.spec import (
     TEMPORARY_REASONS,
     CategoricalFeature,
-    Feature,
     FeatureSpec,
     NumericFeature,
     normalize_column_name,
 )
 from fedauc.data.fitting.inference import Column, UnusableColumnError, infer_column
 from fedauc.data.fitting.profiling import PROFILE_ROW_COUNT, profile_columns
-from fedauc.data.splitting.row_hashes import Mask, decode_days, map_column_names, sum_cell_hashes
+from fedauc.data.splitting.row_hashes import Mask, map_column_names, sum_cell_hashes
 from fedauc.errors import FedaucError
 from fedauc.protocol.data_report import DataFinding
-from fedauc.rounds.policy.model_comparison import RECENT_COLUMN
 from fedauc.rounds.policy.quorum import CLASS_NAMES
 
 INVERTED_LABELS = "inverted_labels"
@@ -99,44 +96,6 @@ def list_column_findings(
                 kind="unusable", column=key, text=f"{text}: {reason:.200}", is_fault=is_fault
             )
     return list(findings.values())
-
-
-def list_recent_columns(holdout: Holdout) -> list[DataFinding]:
-    """Find the columns that the newest rows, and so the live ones, have more often than the table.
-
-    The promotion then measures whether the thresholds hold for rows that have them.
-    """
-    split, statistics = holdout.spec.split, holdout.spec.statistics
-    if not (split and split.rules[0].time_column and statistics):
-        return []
-
-    def get_missing_share(table: TableStatistics, feature: Feature) -> float:
-        column = table.columns.get(normalize_column_name(feature.column))
-        return column.shares.get("missing_values", 0) if column else 0
-
-    features = tuple(
-        item
-        for item in holdout.spec.features
-        if get_missing_share(statistics, item) >= MIN_SHARE_INCREASE
-    )
-    if not features:
-        return []
-    # The hashes order the rows of one day at random. The table may be sorted by channel or label.
-    order = np.lexsort((holdout.row_hashes, decode_days(holdout.row_hashes)))
-    rows = np.sort(order[-PROFILE_ROW_COUNT:])
-    newest = profile_columns(list(holdout.take_rows(rows)), FeatureSpec(features))
-    findings = []
-    for feature in features:
-        share, newest_share = (
-            1 - get_missing_share(item, feature) for item in (statistics, newest)
-        )
-        if newest_share - share >= MIN_SHARE_INCREASE:
-            text = (
-                f"column {feature.column!r:.200}: {newest_share:.0%} of the newest rows have a "
-                f"value, against {share:.0%} of all"
-            )
-            findings.append(DataFinding(kind=RECENT_COLUMN, column=feature.column, text=text))
-    return findings
 
 
 def _find_unusable_reason(holdout: Holdout, column_key: str) -> str:

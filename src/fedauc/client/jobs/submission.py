@@ -16,7 +16,6 @@ from fedauc.algorithms.factory import add_square_terms, select_default_settings
 from fedauc.algorithms.model import ModelSettings
 from fedauc.client.jobs.counted_values import select_value_model
 from fedauc.client.jobs.declared_outputs import scale_declared_outputs
-from fedauc.client.jobs.holdout_checks import list_recent_columns
 from fedauc.client.model_file import TrainedModel
 from fedauc.data.encoding.rows import Holdout
 from fedauc.data.features.spec import FeatureSpec
@@ -123,18 +122,14 @@ def read_job_table(
     """`"latest"` starts cold if the rows that trained `parent` cannot be identified."""
     holdout = read_job_holdout(spec, parent, promoted)
     if not (parent and holdout.warm_start_error):
-        return JobTable(holdout, parent, _list_table_findings(holdout, promoted))
+        return JobTable(holdout, parent, _list_copy_findings(holdout, promoted))
     cause = f"version {parent.version} {holdout.warm_start_error}"
     if spec.warm_start_version != "latest":
         raise JobFileError(f"the job cannot start warm: {cause}")
     del holdout  # It has the parent's features, so the table is read again.
     finding = DataFinding(kind="cold_start", text=f"started cold: {cause}"[:MAX_FINDING_LENGTH])
     holdout = read_job_holdout(spec, None, promoted)
-    return JobTable(holdout, None, [finding, *_list_table_findings(holdout, promoted)])
-
-
-def _list_table_findings(holdout: SplitHoldout, promoted: TrainedModel | None) -> list[DataFinding]:
-    return _list_copy_findings(holdout, promoted) + list_recent_columns(holdout)
+    return JobTable(holdout, None, [finding, *_list_copy_findings(holdout, promoted)])
 
 
 def _list_copy_findings(holdout: SplitHoldout, promoted: TrainedModel | None) -> list[DataFinding]:

@@ -24,6 +24,7 @@ import msgspec
 
 from fedauc.client.jobs.baseline import ScoredBaseline, score_baseline, score_chain_baseline
 from fedauc.client.jobs.holdout_checks import refuse_inverted_labels
+from fedauc.client.jobs.recent_values import list_recent_findings
 from fedauc.client.jobs.submission import (
     adapt_job_table,
     compute_staging_digest,
@@ -111,6 +112,8 @@ class JobUpload:
         request = await asyncio.to_thread(self._encode_table, *arguments)
         digests = request.chunk_digests[len(request.list_reference_digests()) :]
         report = holdout, [self._chunks[digest] for digest in digests]
+        promoted_spec = self._promoted.feature_spec if self._promoted else None
+        split_findings += await asyncio.to_thread(list_recent_findings, holdout, promoted_spec)
         scored = await self._score_baseline(*report)
         chain_baseline = await self._score_chain_baseline(await chain_task, *report)
         # The table digests come from a second read of the files.

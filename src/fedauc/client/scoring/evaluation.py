@@ -184,7 +184,7 @@ class _ScoredRows(NamedTuple):
 
     @property
     def group_ids(self) -> Hashes | None:
-        results = (compute_group_ids(hashes, rule) for rule, hashes in self.hashes.items())
+        results = (compute_group_ids(item, self.labels, rule) for rule, item in self.hashes.items())
         return next((ids for ids in results if ids is not None), None)
 
     def take_rows(self, rows: NDArray[np.intp]) -> "_ScoredRows":

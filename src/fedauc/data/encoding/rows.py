@@ -102,7 +102,7 @@ def remove_repetitions(rows: MemberRows) -> MemberRows:
     the divisor must also divide the other class's copy counts.
     """
     samples, row_counts = [rows.positive, rows.negative], list(rows.row_counts)
-    hashes = [hash_row_blocks(_compute_row_hashes, sample) for sample in samples]
+    hashes = [hash_row_blocks(compute_row_hashes, sample) for sample in samples]
     class_counts = [np.unique_counts(item).counts for item in hashes]
     for class_index, own_counts in enumerate(class_counts):
         is_large = len(own_counts) >= MIN_DIVISOR_ROW_COUNT
@@ -114,6 +114,6 @@ def remove_repetitions(rows: MemberRows) -> MemberRows:
     return MemberRows(samples[0], samples[1], (row_counts[0], row_counts[1]))
 
 
-def _compute_row_hashes(rows: NDArray[np.float32]) -> NDArray[np.uint64]:
+def compute_row_hashes(rows: NDArray[np.float32]) -> NDArray[np.uint64]:
     factors = np.random.PCG64(0).random_raw(rows.shape[1]) | np.uint64(1)
     return np.asarray(np.einsum("ij,j->i", rows.view(np.uint32), factors))

@@ -219,7 +219,7 @@ class FeatureSpec(msgspec.Struct, frozen=True):
     # If True, the network has one weight per lookup position (`algorithms/lookup.py`). Otherwise
     # only the rules read the positions, through the members' counts (`trees/statistics.py`).
     has_lookup_weights: bool = True
-    # Whether `17,0` and `1.7e+1` are the ID 17. Set only if the held-out table has no such ID.
+    # Whether `17,0` and `1.7e+1` are the ID 17. See also `SplitRule.keeps_float_ids`.
     expands_float_ids: bool | None = None
 
     def __post_init__(self) -> None:

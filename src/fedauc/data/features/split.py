@@ -27,6 +27,7 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
     date_order: DateOrder | None = None  # Of a text such as `03/04/2026`. With None, it is no date.
     expands_java_codes: bool = False  # In `split_column`. Earlier releases hashed the spelling.
     time_zone: str | None = None  # Of the days: see `read_days` and `select_time_zone`.
+    keeps_float_ids: bool = False  # The table has IDs such as `17,0`, which count as spelled.
     # Only rules of earlier releases have the remaining fields.
     constant_columns: tuple[str, ...] = ()  # fedauc 0.2 also hashed the numbers in these.
     constant_hash: int = 0  # The hash of `constant_columns`, if 0.3 or 0.4 replaced them by it.
@@ -56,7 +57,9 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
 class Split(msgspec.Struct, frozen=True, omit_defaults=True):
     """Decoding skips the row digests that fedauc 0.3 and 0.4 stored in further fields."""
 
-    rules: tuple[SplitRule, ...] = ()  # One. Releases 0.3 and 0.4 added those of the ancestors.
+    # The first selects the reference rows. The others differ in `time_zone`, and select rows that
+    # members may have trained on. Releases 0.3 and 0.4 added the rules of the ancestors.
+    rules: tuple[SplitRule, ...] = ()
     table_digest: str = ""  # Of all row hashes together. It recognizes an unchanged table.
     file_digest: str = ""  # The table's SHA-256, if an earlier release stored no `table_digest`.
     last_day: int | None = None  # Since 1970. No row of a later day in `time_column` has trained.

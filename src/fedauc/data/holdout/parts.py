@@ -34,6 +34,7 @@ from fedauc.data.splitting.split_rules import (
     SplitSettings,
     create_rule,
     inherit_rule,
+    list_zone_rules,
     require_identity,
     select_time_zone,
 )
@@ -87,9 +88,18 @@ def split_table(
     rule = rule or create_rule(table, settings, spec, promoted)
     if settings.has_member_rows and rule.time_column and not rule.time_zone:
         rule = select_time_zone(table, rule)
+    rules = list_zone_rules(table, rule, settings, parent)
     is_selected = table.mark_selected_rows(rule)
     is_trained = is_selected | is_moved
-    is_report, is_compared, caveat = _limit_fraud_rows(~is_trained, table.labels), None, ""
+    is_omitted = np.logical_or.reduce([is_trained, *map(table.mark_selected_rows, rules[1:])])
+    if len(rules) > 1 and max(table.compute_class_shares(is_omitted)) == 1:
+        raise DataError(
+            "no report row of a class has a reserved day in every time zone that members apply; "
+            "export the table's timestamps in UTC, and remove warm_start_version once",
+            table.batches[0].path,
+            column=rule.time_column,
+        )
+    is_report, is_compared, caveat = _limit_fraud_rows(~is_omitted, table.labels), None, ""
     if promoted:
         is_excluded, caveat = _find_promoted_rows(table, settings, is_report, promoted)
         is_compared = is_report & ~is_excluded
@@ -104,7 +114,14 @@ def split_table(
         separate_hashes = _list_trained_hashes(reference, is_used, spec)
 
     split = _describe_split(table, rule, table_hashes, separate_hashes, parent)
-    spec = replace(spec, split=split)
+    # The table's hashes must be those of earlier rules, and of members of 0.5.0.
+    has_float_ids = bool(spec.id_column and table.has_float_ids(spec.id_column))
+    split = replace(split, rules=tuple(replace(r, keeps_float_ids=has_float_ids) for r in rules))
+    # The filter needs room for both spellings of each such ID.
+    expands_float_ids = not has_float_ids or 2 * is_report.sum() <= MAX_FILTER_ROW_COUNT
+    spec = replace(
+        spec, split=split, expands_float_ids=bool(expands_float_ids) if spec.id_column else None
+    )
     holdout = SplitHoldout(
         spec,
         table.batches,
@@ -118,7 +135,7 @@ def split_table(
     )
     if settings.has_member_rows:
         split = replace(split, last_day=None)  # Members also train on the selected later days.
-        member_spec = replace(spec, split=split, member_rule=create_member_rule(rule))
+        member_spec = replace(spec, split=split, member_rule=create_member_rule(split.rules))
         # The filter then only verifies that members' keys equal those of the table.
         holdout = dataclasses.replace(holdout, spec=member_spec)
     return _set_report_filter(holdout, is_report, [table.labels])
@@ -158,19 +175,23 @@ def _set_report_filter(holdout: SplitHoldout, is_report: Mask, classes: list[Mas
     is_hashed = np.logical_or.reduce(classes)
     hashes = _hash_filter_keys(holdout, is_hashed)
     parts = [(hashes[mask[is_hashed]], is_report[mask]) for mask in classes]
-    spec = replace(holdout.spec, report_filter=create_report_filter(holdout.spec, parts))
+    spec = holdout.spec
+    if spec.expands_float_ids and spec.split and spec.split.rules[0].keeps_float_ids:
+        hashes = np.stack([hashes, _hash_filter_keys(holdout, is_hashed, expands_float_ids=True)])
+        parts = [(hashes[:, m[is_hashed]].ravel(), np.tile(is_report[m], 2)) for m in classes]
+    spec = replace(spec, report_filter=create_report_filter(spec, parts))
     if spec.split and not spec.id_column:
         split = replace(spec.split, chance_match_share=bound_chance_match_share(parts[0][0]))
         spec = replace(spec, split=split)
     return dataclasses.replace(holdout, spec=spec)
 
 
-def _hash_filter_keys(holdout: Holdout, mask: Mask) -> Hashes:
+def _hash_filter_keys(holdout: Holdout, mask: Mask, expands_float_ids: bool = False) -> Hashes:
     spec, encoder = holdout.spec, Encoder(holdout.spec)
 
     def hash_batch(batch: Batch) -> Hashes:
         if spec.id_column:
-            return hash_ids(batch, spec.id_column)
+            return hash_ids(batch, spec.id_column, expands_float_ids)
         return hash_inputs(encoder.encode_batch(batch), spec)
 
     if spec.id_column:

@@ -146,9 +146,7 @@ def read_holdout(
     if spec.statistics is None:
         spec = msgspec.structs.replace(spec, statistics=profile_table(rows[0], spec, label))
     spec = waive_changed_units(spec, promoted_spec)
-    # The table's hashes must be those of earlier rules, and of members of 0.5.0.
-    expands_float_ids = not table.has_float_ids(id_column) if id_column else None
-    spec = msgspec.structs.replace(spec, id_column=id_column, expands_float_ids=expands_float_ids)
+    spec = msgspec.structs.replace(spec, id_column=id_column)
 
     separate = None
     if reference is not None:

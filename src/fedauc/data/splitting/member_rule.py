@@ -5,7 +5,7 @@ that trained an ancestor at a member. See journal/decisions/reserved-rows.md.
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from typing import get_args
 
 import numpy as np
@@ -18,11 +18,12 @@ from fedauc.data.features.split import UNUSED_ROW_HASH, DateOrder, SplitRule, ma
 from fedauc.data.splitting.row_hashes import Mask, hash_rows
 
 
-def create_member_rule(rule: SplitRule) -> SplitRule:
-    """Return `rule` with its first key only.
+def create_member_rule(rules: Sequence[SplitRule]) -> SplitRule:
+    """Return the first of `rules` that has a `time_zone`, if any has, with its first key only.
 
     Another key could select a row whose copy in the table has the first key, and is reserved.
     """
+    rule = next((item for item in rules if item.time_zone), rules[0])
     if not rule.key_column:
         raise DataError("has_member_rows = true needs id_column, split_column or time_column")
     if not rule.reference_fraction:

@@ -28,6 +28,7 @@ from fedauc.data.features.spellings import (
 from fedauc.data.features.split import UNUSED_ROW_HASH, SplitRule
 
 MAX_COPY_COUNT = 32  # More equal rows than this are not copies of one transaction.
+MAX_MIXED_SHARE = 0.02  # Of the distinct fraud rows of a table whose equal rows are copies.
 
 Hashes = NDArray[np.uint64]
 Mask = NDArray[np.bool_]
@@ -53,7 +54,7 @@ def hash_rows(
     if (is_missing := hashes == UNUSED_ROW_HASH).any():
         if rule.id_column and not exclude_columns([rule.id_column], table_columns):
             column = names[normalize_column_name(rule.id_column)]
-            id_hashes = hash_ids(batch, column, expands_float_ids)
+            id_hashes = hash_ids(batch, column, expands_float_ids and not rule.keeps_float_ids)
             hashes[is_missing] = id_hashes[is_missing]
         elif not exclude_columns(rule.list_columns(), table_columns):
             totals = _hash_constants(batch, rule) + sum_cell_hashes(batch, rule.columns)
@@ -78,20 +79,27 @@ def decode_days(hashes: Hashes) -> NDArray[np.int32]:
     return _reverse_bits(hashes >> np.uint64(32)).astype(np.int32)
 
 
-def compute_group_ids(hashes: Hashes, rule: SplitRule) -> Hashes | None:
-    """Return each row's day, `split_column` value or ID. A row without one is its own group."""
-    if not (rule.split_column or rule.time_column or _has_repeated_ids(hashes, rule)):
-        return None
-    if not hashes.any():
+def compute_group_ids(hashes: Hashes, labels: Mask, rule: SplitRule) -> Hashes | None:
+    """Return each row's day, `split_column` value, ID or values. Any other row is its own group."""
+    is_single = hashes == UNUSED_ROW_HASH
+    if not (rule.split_column or rule.time_column):
+        counts = np.unique_counts(hashes[~is_single]).counts
+        if counts.max(initial=0) < 2:
+            return None
+        if not rule.id_column:
+            if not _has_copies(hashes[~is_single], labels[~is_single]):
+                return None
+            is_single |= mark_frequent_rows(hashes)
+    if is_single.all():
         return None
     ids = hashes >> np.uint64(32) << np.uint64(32) if rule.time_column else hashes
-    return np.where(ids == UNUSED_ROW_HASH, np.arange(len(ids), dtype=np.uint64), ids)
+    return np.where(is_single | (ids == UNUSED_ROW_HASH), np.arange(len(ids), dtype=np.uint64), ids)
 
 
-def _has_repeated_ids(hashes: Hashes, rule: SplitRule) -> bool:
-    """Rows with equal values may be independent, but those with one ID are not."""
-    ids = np.sort(hashes[hashes != UNUSED_ROW_HASH]) if rule.id_column else hashes[:0]
-    return bool((ids[1:] == ids[:-1]).any())
+def _has_copies(hashes: Hashes, labels: Mask) -> bool:
+    """If independent rows are often equal, fraud rows equal legitimate ones too. Copies do not."""
+    fraud_hashes = np.unique_counts(hashes[labels]).values
+    return bool(np.isin(fraud_hashes, hashes[~labels]).sum() <= MAX_MIXED_SHARE * len(fraud_hashes))
 
 
 def mark_frequent_rows(hashes: Hashes) -> Mask:

@@ -11,6 +11,7 @@ from typing import get_args
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fedauc.data.encoding.days import (
     UTC_ZONE,
@@ -100,8 +101,9 @@ def inherit_rule(
         raise RowIdentityError("has no has_member_rows")
     if not (rules := split.list_selecting_rules()):
         return create_rule(table, settings, spec, None)
-    rule = replace(rules[0], reference_fraction=settings.reference_fraction)
-    if rule.guessed_id_column or len({replace(item, reference_fraction=0) for item in rules}) > 1:
+    rule = replace(rules[0], reference_fraction=settings.reference_fraction, keeps_float_ids=False)
+    distinct_rules = {replace(item, reference_fraction=0, time_zone=None) for item in rules}
+    if rule.guessed_id_column or len(distinct_rules) > 1:
         raise RowIdentityError("has split rules of an earlier release that cannot be continued")
     time_column = settings.time_column or rule.time_column
     for key, old, new in (
@@ -162,6 +164,26 @@ def select_time_zone(table: HashedTable, rule: SplitRule) -> SplitRule:
     return rule
 
 
+def list_zone_rules(
+    table: HashedTable, rule: SplitRule, settings: SplitSettings, parent: FeatureSpec | None
+) -> list[SplitRule]:
+    """Return `rule`, and then `rule` in each other `time_zone` that a member may have applied.
+
+    Members convert their instants to the first zone that is not None. Those of fedauc 0.5, and
+    those whose timestamps have no zone, follow the days that the table spells.
+    """
+    earlier = parent.split.list_selecting_rules()[1:] if parent and parent.split else []
+    zones = [rule.time_zone, *(item.time_zone for item in earlier)]
+    if settings.has_member_rows and rule.time_column:
+        spelled = replace(rule, time_zone=None)
+        days, spelled_days = (table.hash_keys(item.get_day_rule()) for item in (rule, spelled))
+        if not np.array_equal(days, spelled_days):
+            zones.append(select_time_zone(table, spelled).time_zone)
+        if not any(zones):
+            zones.append(UTC_ZONE)
+    return [replace(rule, time_zone=zone) for zone in dict.fromkeys(zones)]
+
+
 def require_identity(table: HashedTable, settings: SplitSettings, split: Split) -> None:
     if settings.id_column or settings.split_column or settings.has_immutable_rows:
         return
@@ -192,15 +214,12 @@ def _find_day_rule(
     member_column = promoted and promoted.member_rule and promoted.member_rule.time_column
     max_error, day_ranges = MAX_SHARE_ERROR * min(fraction, 1 - fraction), {}
     unread_columns = []
-    for column in exclude_columns(table.batches[0].cells.column_names, spec.column_names):
-        is_timestamp = spec.ignored_columns.get(column) == "timestamp"
-        if not (is_timestamp or is_named_as_time(column)) or is_named_as_mutable(column):
-            continue
+    for column in _list_time_columns(table, spec):
         rule = _create_day_rule(table, column, fraction)
         has_undated_rows, day_range, day_count = _measure_days(table, rule)
         shares = table.compute_class_shares(table.mark_selected_rows(rule))
         if has_undated_rows:
-            unread_columns += [column] * is_timestamp
+            unread_columns += [column] * (spec.ignored_columns.get(column) == "timestamp")
         elif day_count >= MIN_DAY_COUNT and all(abs(s - fraction) <= max_error for s in shares):
             rank = column != member_column, not exclude_columns([column], directory_columns)
             day_ranges[rule] = day_range, rank, normalize_column_name(column)
@@ -211,6 +230,28 @@ def _find_day_rule(
             unread_columns[0],
         )
     return min(day_ranges, key=day_ranges.__getitem__, default=None)
+
+
+def find_row_days(table: HashedTable, spec: FeatureSpec) -> NDArray[np.int32] | None:
+    """Return the days of the timestamp with the shortest range of several days, if there is one."""
+    day_ranges = {}
+    for column in _list_time_columns(table, spec):
+        rule = _create_day_rule(table, column, 0)
+        has_undated_rows, day_range, _ = _measure_days(table, rule)
+        if day_range and not has_undated_rows:
+            day_ranges[rule] = day_range
+    if not day_ranges:
+        return None
+    return decode_days(table.hash_rows(min(day_ranges, key=day_ranges.__getitem__)))
+
+
+def _list_time_columns(table: HashedTable, spec: FeatureSpec) -> list[str]:
+    return [
+        column
+        for column in exclude_columns(table.batches[0].cells.column_names, spec.column_names)
+        if spec.ignored_columns.get(column) == "timestamp" or is_named_as_time(column)
+        if not is_named_as_mutable(column)
+    ]
 
 
 def _create_day_rule(table: HashedTable, column: str, fraction: float) -> SplitRule:

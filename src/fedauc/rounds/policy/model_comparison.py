@@ -22,9 +22,10 @@ AUC_TOLERANCE = 0.002
 MAX_AUC_LOSS = 0.01  # However wide the interval of a small table is.
 SCORE_TOLERANCE = 1e-4  # The rounding of the same weights under two feature specs.
 SAMPLED_CHUNK_COUNT = 24  # On which the effect of the optional columns is measured.
-RECENT_COLUMN = "recent_column"  # The kind of a table's finding: its newest rows have more values.
-# The kinds of `Promotion.column_faults`, for the three lists of `OptionalColumnEffects`.
-OPTIONAL_COLUMN = "optional_column"
+# The kinds of the findings of `client/jobs/recent_values.py`.
+RECENT_COLUMN, RECENT_VALUE, NEW_CATEGORY = "recent_column", "recent_value", "new_category"
+# The kinds of `Promotion.column_faults`, for the four lists of `OptionalColumnEffects`.
+OPTIONAL_COLUMN, SHIFTING_VALUE = "optional_column", "shifting_value"
 SHIFTING_COLUMN, UNMEASURED_COLUMN = "shifting_column", "unmeasured_column"
 
 
@@ -35,12 +36,8 @@ def list_promotion_chunks(job: JobStarted) -> list[bytes]:
 
 def _sample_chunks(job: JobStarted) -> list[bytes]:
     step = math.ceil(len(job.chunk_digests) / SAMPLED_CHUNK_COUNT)
-    has_columns = job.feature_spec.optional_columns or _list_recent_columns(job)
-    return job.chunk_digests[::step] if has_columns else []
-
-
-def _list_recent_columns(job: JobStarted) -> list[str]:
-    return [item.column for item in job.table_findings if item.kind == RECENT_COLUMN]
+    is_recent = any(item.kind == RECENT_COLUMN or item.value_hashes for item in job.table_findings)
+    return job.chunk_digests[::step] if job.feature_spec.optional_columns or is_recent else []
 
 
 def decide_promotion(
@@ -62,11 +59,18 @@ def decide_promotion(
         snapshot.weights,
         sample,
         snapshot.ensemble,
-        _list_recent_columns(job),
+        [item.column for item in job.table_findings if item.kind == RECENT_COLUMN],
+        {item.column: item.value_hashes for item in job.table_findings if item.value_hashes},
     )
+    # Without days, a new category may be rare in live rows, and a higher rate its true risk.
+    dated = [item.column for item in job.table_findings if item.kind == RECENT_VALUE]
+    shifts = effects.measure_value_shifts()
     faults = {
         OPTIONAL_COLUMN: effects.list_needed_columns(),
         SHIFTING_COLUMN: effects.list_shifting_columns(),
+        SHIFTING_VALUE: [
+            key for key, shift in shifts.items() if shift < 0 or (shift and key in dated)
+        ],
         UNMEASURED_COLUMN: effects.list_unmeasured_columns(),
     }
     unneeded = [column for column in spec.optional_columns if column not in faults[OPTIONAL_COLUMN]]

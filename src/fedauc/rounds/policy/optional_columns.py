@@ -1,6 +1,7 @@
 """Rule 1 of promotion.py: the alert thresholds hold with and without each optional column.
 
-An operator who promotes a version despite a column's fault accepts it for later versions too.
+An operator who promotes a version despite a column's fault accepts it for later versions too. The
+acceptance of recent values ends with their fault, because the column's next values are others.
 """
 
 from typing import NamedTuple
@@ -12,6 +13,7 @@ from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.policy.model_comparison import (
     OPTIONAL_COLUMN,
     SHIFTING_COLUMN,
+    SHIFTING_VALUE,
     UNMEASURED_COLUMN,
 )
 from fedauc.rounds.state.member_evidence import FindingKey
@@ -25,6 +27,10 @@ _OBJECTIONS = {
     SHIFTING_COLUMN: (
         "only some held-out rows have the column {names}, and the thresholds do not hold for "
         f"them: it changes their alert rate by {_FACTOR}"
+    ),
+    SHIFTING_VALUE: (
+        "only recent held-out rows have some values of the column {names}, and the thresholds do "
+        f"not hold for them: those values change their alert rate by {_FACTOR}"
     ),
     UNMEASURED_COLUMN: (
         f"under {MIN_MEASURED_ROW_COUNT} sampled legitimate held-out rows have the new column "
@@ -76,7 +82,7 @@ def _list_accepted_columns(
         return accepted
     job = reader.find_job(state.promoted_version)
     earlier = job.promotion or Promotion(False, "")
-    for kind in SHIFTING_COLUMN, UNMEASURED_COLUMN:
+    for kind in SHIFTING_COLUMN, SHIFTING_VALUE, UNMEASURED_COLUMN:
         accepted[kind] = {key[1] for key in earlier.column_faults if key[0] == kind}
     if needs_promoted_spec(promotion):
         spec = reader.read_description(job).feature_spec

@@ -1,10 +1,11 @@
 """Measures whether a model's thresholds hold both with and without its optional columns.
 
 The thresholds come from the held-out table's mixture of rows. At a bank, all live rows may lack a
-column, or all may have one that the table has only for its newest days.
+column, or all may have one that the table has only for its newest days. The same holds for a
+column's recent values, such as an app's release.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.model import FloatArray, ModelSettings, compute_precise_scores
 from fedauc.algorithms.thresholds import ALERT_RATE, MAX_ALERT_RATE_FACTOR
+from fedauc.data.encoding.rows import compute_row_hashes
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.training.contract.imputation import list_optional_inputs
 from fedauc.training.holdout.chunks import Part, decode_part
@@ -37,8 +39,12 @@ class OptionalColumnEffects:
         chunks: Sequence[bytes],
         ensemble: bytes = b"",
         recent_columns: Sequence[str] = (),
+        recent_values: Mapping[str, Sequence[int]] | None = None,
     ) -> None:
-        """`recent_columns` are measured like optional ones, except that no bank may lack them."""
+        """`recent_columns` are measured like optional ones, except that no bank may lack them.
+
+        `recent_values` has the `compute_row_hashes` of some encodings of each of its columns.
+        """
         self._spec, self._model = spec, create_spec_model(settings, spec)
         self._weights = np.frombuffer(weights, np.float32)
         self._rules = decode_ensemble(ensemble) if ensemble else None
@@ -47,11 +53,19 @@ class OptionalColumnEffects:
         self._scores = self._compute_scores(self._rows)
         used_columns = list_used_columns(settings, spec, weights, self._rules)
         measured_columns = {*spec.optional_columns, *recent_columns}
-        columns = tuple(name for name in spec.column_names if name in measured_columns)
-        column_inputs = list_optional_inputs(replace(spec, optional_columns=columns))
+        all_inputs = list_optional_inputs(replace(spec, optional_columns=tuple(spec.column_names)))
+        self._inputs = dict(zip(spec.column_names, all_inputs, strict=True))
         self._presence_masks = {
             column: ~inputs.find_missing_rows(self._rows)
-            for column, inputs in zip(columns, column_inputs, strict=True)
+            for column, inputs in self._inputs.items()
+            if column in measured_columns and column in used_columns
+        }
+        self._value_masks = {
+            column: np.isin(
+                compute_row_hashes(self._inputs[column].get_block(self._rows)),
+                np.array(hashes, np.uint64),
+            )
+            for column, hashes in (recent_values or {}).items()
             if column in used_columns
         }
 
@@ -80,29 +94,39 @@ class OptionalColumnEffects:
     def list_shifting_columns(self) -> list[str]:
         """Return the columns that only some rows have, and that give those another alert rate.
 
-        Such rows have too few alerts to count. So their scores' shift is measured at a higher rate,
-        and applied to all rows. The columns are cleared together, because several that begin on
-        one day share one shift.
+        The columns are cleared together, because several that begin on one day share one shift.
         """
-        masks = {
-            column: mask
-            for column, mask in self._presence_masks.items()
-            if MIN_MEASURED_ROW_COUNT <= mask.sum() < MAX_PARTIAL_SHARE * len(mask)
-        }
-        if not masks:
+        if not (masks := _select_partial_masks(self._presence_masks)):
             return []
-        scores, cleared_scores = self._scores, self._compute_cleared_scores(tuple(masks))
+        scores = self._compute_cleared_scores(tuple(masks))
+        return [column for column, mask in masks.items() if self._measure_shift(mask, scores)]
 
-        def shifts_alert_rate(mask: NDArray[np.bool_]) -> bool:
-            rate = np.clip(MIN_ALERT_COUNT / min(mask.sum(), (~mask).sum()), ALERT_RATE, 0.5)
-            with_shift, without_shift = (
-                np.quantile(scores[rows], 1 - rate) - np.quantile(cleared_scores[rows], 1 - rate)
-                for rows in (mask, ~mask)
-            )
-            shift, share = with_shift - without_shift, mask.mean()
-            return self._has_other_alert_rate(scores + (1 - share) * shift, scores - share * shift)
+    def measure_value_shifts(self) -> dict[str, float]:
+        """Return, by column, `_measure_shift` for the replacement of its recent values."""
+        if not (masks := _select_partial_masks(self._value_masks)):
+            return {}
+        rows, generator = self._rows.copy(), np.random.default_rng(0)
+        for column, mask in masks.items():
+            block = self._inputs[column].get_block(rows)
+            block[:] = block[generator.choice(np.flatnonzero(~mask), len(rows))]
+        scores = self._compute_scores(rows)
+        return {column: self._measure_shift(mask, scores) for column, mask in masks.items()}
 
-        return [column for column, mask in masks.items() if shifts_alert_rate(mask)]
+    def _measure_shift(self, mask: NDArray[np.bool_], other_scores: FloatArray) -> float:
+        """Return how far the scores of `mask` exceed `other_scores`, or 0 if the thresholds hold.
+
+        Such rows have too few alerts to count. So the shift is measured at a higher rate, less that
+        of the other rows, and applied to all rows.
+        """
+        scores, share = self._scores, mask.mean()
+        rate = np.clip(MIN_ALERT_COUNT / min(mask.sum(), (~mask).sum()), ALERT_RATE, 0.5)
+        with_shift, without_shift = (
+            np.quantile(scores[rows], 1 - rate) - np.quantile(other_scores[rows], 1 - rate)
+            for rows in (mask, ~mask)
+        )
+        shift = float(with_shift - without_shift)
+        is_large = self._has_other_alert_rate(scores + (1 - share) * shift, scores - share * shift)
+        return shift if is_large else 0
 
     def _has_other_alert_rate(self, first: FloatArray, second: FloatArray) -> bool:
         index = -max(MIN_ALERT_COUNT, int(ALERT_RATE * len(self._scores)))
@@ -118,6 +142,14 @@ class OptionalColumnEffects:
     def _compute_scores(self, rows: FloatArray) -> FloatArray:
         scores = compute_precise_scores(self._model, self._weights, rows)
         return self._rules.compute_scores(rows, scores) if self._rules else scores
+
+
+def _select_partial_masks(masks: dict[str, NDArray[np.bool_]]) -> dict[str, NDArray[np.bool_]]:
+    return {
+        column: mask
+        for column, mask in masks.items()
+        if MIN_MEASURED_ROW_COUNT <= mask.sum() < MAX_PARTIAL_SHARE * len(mask)
+    }
 
 
 def clear_optional_inputs(spec: FeatureSpec, rows: FloatArray) -> None:

@@ -1,0 +1,152 @@
+"""Finds the columns and the values that live rows have far more often than the held-out table.
+
+The newest days lack late fraud labels, so a model can take whatever only they have for a sign of a
+legitimate row. The promotion measures that: see `training/holdout/optional_columns.py`. The table's
+days show what is recent. Without them, it is what the promoted model lacks.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from fedauc.algorithms.model import FloatArray
+from fedauc.data.encoding.days import MISSING_DAY
+from fedauc.data.encoding.rows import Holdout, compute_row_hashes
+from fedauc.data.features.column_statistics import MIN_SHARE_INCREASE
+from fedauc.data.features.spec import (
+    CategoricalFeature,
+    Feature,
+    FeatureSpec,
+    normalize_column_name,
+)
+from fedauc.data.splitting.hashed_table import HashedTable
+from fedauc.data.splitting.row_hashes import Hashes, Mask, decode_days
+from fedauc.data.splitting.split_rules import find_row_days
+from fedauc.protocol.data_report import MAX_VALUE_HASH_COUNT, DataFinding
+from fedauc.rounds.policy.model_comparison import NEW_CATEGORY, RECENT_COLUMN, RECENT_VALUE
+from fedauc.training.contract.imputation import list_optional_inputs
+
+SAMPLE_ROW_COUNT, MIN_NEWEST_ROW_COUNT = 16_384, 256  # Legitimate rows.
+MIN_VALUE_SHARE = 1 / MAX_VALUE_HASH_COUNT  # About one day of a quarter.
+MIN_VALUE_ROW_COUNT = 10  # Of the newest rows. Smaller counts reach `MIN_SHARE_FACTOR` by chance.
+MIN_SHARE_FACTOR = 2.0  # Between a recent value's shares of the newest rows and of all.
+MIN_DAY_COUNT = 8  # In fewer days, a weekday looks like a new value.
+MIN_DAILY_ROW_COUNT = 30
+
+Days = NDArray[np.int32]
+
+
+def list_recent_findings(holdout: Holdout, promoted: FeatureSpec | None) -> list[DataFinding]:
+    """`holdout` must have the job's final spec, because `value_hashes` depend on the encoding."""
+    spec, (rows, days) = holdout.spec, _sample_rows(holdout)
+    is_newest = None if days is None else days >= np.sort(days)[-MIN_NEWEST_ROW_COUNT:][0]
+    if is_newest is None and promoted is None:
+        return []
+    earlier = {normalize_column_name(f.column): f for f in (promoted.features if promoted else ())}
+    all_inputs = list_optional_inputs(replace(spec, optional_columns=tuple(spec.column_names)))
+    encoded, findings = holdout.encode_rows(rows), []
+    for feature, inputs in zip(spec.features, all_inputs, strict=True):
+        parent, block = (
+            earlier.get(normalize_column_name(feature.column)),
+            inputs.get_block(encoded),
+        )
+        found: list[DataFinding] = []
+        if _has_many_missing_values(spec, feature) and (is_newest is not None or parent is None):
+            found += _check_presence(feature.column, ~inputs.find_missing_rows(encoded), is_newest)
+        if days is not None and is_newest is not None and np.ptp(days) + 1 >= MIN_DAY_COUNT:
+            found += _check_newest_values(feature.column, block, days, is_newest)
+        elif isinstance(feature, CategoricalFeature) and isinstance(parent, CategoricalFeature):
+            found += _check_new_categories(feature, parent, block)
+        findings += found[:1]
+    return findings
+
+
+def _sample_rows(holdout: Holdout) -> tuple[NDArray[np.intp], Days | None]:
+    """Return the ascending indexes of legitimate rows, and their days if the table has several."""
+    generator, labels = np.random.default_rng(0), holdout.labels
+    samples = [
+        generator.choice(rows, min(len(rows), count), replace=False)
+        for rows, count in (
+            (np.flatnonzero(~labels), SAMPLE_ROW_COUNT),
+            (np.flatnonzero(labels), MIN_NEWEST_ROW_COUNT),  # A timestamp needs both classes.
+        )
+    ]
+    rows, days = np.sort(np.concatenate(samples)), None
+    if holdout.spec.split and holdout.spec.split.rules[0].time_column:
+        days = decode_days(holdout.row_hashes[rows])
+    else:
+        batches = list(holdout.take_rows(rows))
+        table = HashedTable(batches, labels[rows], batches[0].cells.column_names)
+        days = find_row_days(table, holdout.spec)
+    if days is None or len(np.unique(days[is_kept := ~labels[rows] & (days != MISSING_DAY)])) < 2:
+        return rows[~labels[rows]], None
+    return rows[is_kept], days[is_kept]
+
+
+def _has_many_missing_values(spec: FeatureSpec, feature: Feature) -> bool:
+    columns = spec.statistics.columns if spec.statistics else {}
+    column = columns.get(normalize_column_name(feature.column))
+    return bool(column and column.shares.get("missing_values", 0) >= MIN_SHARE_INCREASE)
+
+
+def _check_presence(column: str, has_value: Mask, is_newest: Mask | None) -> Iterator[DataFinding]:
+    """Without `is_newest`, the promoted model must lack the column."""
+    share = has_value.mean()
+    if is_newest is None and share >= MIN_VALUE_SHARE:
+        text = f"column {column!r:.200}: it is new, and only {share:.0%} of the rows have a value"
+        yield DataFinding(kind=RECENT_COLUMN, column=column, text=text)
+    elif is_newest is not None and has_value[is_newest].mean() >= share + MIN_SHARE_INCREASE:
+        text = (
+            f"column {column!r:.200}: {has_value[is_newest].mean():.0%} of the newest rows have a "
+            f"value, against {share:.0%} of all"
+        )
+        yield DataFinding(kind=RECENT_COLUMN, column=column, text=text)
+
+
+def _check_newest_values(
+    column: str, block: FloatArray, days: Days, is_newest: Mask
+) -> Iterator[DataFinding]:
+    values, counts = np.unique_counts(compute_row_hashes(block[is_newest]))
+    newest_shares = counts / is_newest.sum()
+    is_frequent = (newest_shares >= MIN_VALUE_SHARE) & (counts >= MIN_VALUE_ROW_COUNT)
+    values, newest_shares = values[is_frequent], newest_shares[is_frequent]
+    if newest_shares.sum() < MIN_SHARE_INCREASE:
+        return
+    matches = compute_row_hashes(block) == values[:, None]
+    is_recent = newest_shares >= MIN_SHARE_FACTOR * matches.mean(axis=1)
+    has_value = matches[is_recent].any(axis=0)
+    share, newest_share = has_value.mean(), newest_shares[is_recent].sum()
+    if newest_share >= share + MIN_SHARE_INCREASE and not _is_periodic(
+        has_value, days, newest_share
+    ):
+        text = f"{newest_share:.0%} of the newest rows have values that {share:.0%} of all have"
+        yield _create_value_finding(RECENT_VALUE, column, text, values[is_recent])
+
+
+def _is_periodic(has_value: Mask, days: Days, newest_share: float) -> bool:
+    """Return whether the daily share has already fallen from near `newest_share` to the usual."""
+    _, indexes, counts = np.unique(days, return_inverse=True, return_counts=True)
+    shares = (np.bincount(indexes, has_value) / counts)[counts >= MIN_DAILY_ROW_COUNT]
+    positions = (shares - has_value.mean()) / (newest_share - has_value.mean())
+    return bool(((np.maximum.accumulate(positions) > 2 / 3) & (positions < 1 / 3)).any())
+
+
+def _check_new_categories(
+    feature: CategoricalFeature, parent: CategoricalFeature, block: FloatArray
+) -> Iterator[DataFinding]:
+    matcher, listed_count = parent.get_matcher(), len(parent.categories + parent.lookup_values)
+    indicators = block[:, bool(feature.quantity) :][:, : len(feature.categories)]
+    is_new = [not 0 <= matcher.find_index(value) < listed_count for value in feature.categories]
+    has_value = indicators[:, (indicators.mean(axis=0) >= MIN_VALUE_SHARE) & is_new].any(axis=1)
+    if has_value.any():
+        text = f"{has_value.mean():.0%} of the rows have categories that the promoted model lacks"
+        yield _create_value_finding(
+            NEW_CATEGORY, feature.column, text, np.unique(compute_row_hashes(block[has_value]))
+        )
+
+
+def _create_value_finding(kind: str, column: str, text: str, hashes: Hashes) -> DataFinding:
+    text, hashes = f"column {column!r:.200}: {text}", hashes[:MAX_VALUE_HASH_COUNT]
+    return DataFinding(kind=kind, column=column, text=text, value_hashes=hashes.tolist())

@@ -1,0 +1,89 @@
+"""What only the newest rows have is found, and what merely varies by day or by order is not."""
+
+import numpy as np
+import pytest
+
+from fedauc.client.jobs.recent_values import list_recent_findings
+from fedauc.data.encoding.rows import compute_row_hashes
+from fedauc.rounds.policy.model_comparison import NEW_CATEGORY, RECENT_COLUMN, RECENT_VALUE
+from testing.split_tables import create_window, read_table, set_column
+
+DAY_COUNT, DAILY_ROW_COUNT = 14, 500
+TABLE = create_window(0, DAY_COUNT, DAILY_ROW_COUNT)
+DAYS = np.arange(len(TABLE)) // DAILY_ROW_COUNT
+SPLITS = {"day": {}, "card": {"split_column": "card_id"}}
+
+
+def list_findings(directory, values, has_timestamp=True, promoted_values=None, **settings):
+    """Return the held-out table, its findings, and the shuffled order of its rows."""
+
+    def read_rows(table, **options):
+        table = table if has_timestamp else table.drop_columns("event_time")
+        return read_table(directory, table.take(order), **settings, **options)
+
+    order, promoted = np.random.default_rng(0).permutation(len(TABLE)), None
+    if promoted_values is not None:
+        promoted = read_rows(set_column(TABLE, "app", promoted_values)).spec
+    holdout = read_rows(set_column(TABLE, "app", values), promoted_spec=promoted)
+    return holdout, list_recent_findings(holdout, promoted), order
+
+
+def draw_releases(seed, new_shares, names=("v7", "v8", "v9-ios", "v9-web")):
+    """`new_shares` are those of the last two names, on the newest days."""
+    generator = np.random.default_rng(seed)
+    is_new = generator.random(len(DAYS)) < np.r_[np.zeros(DAY_COUNT), new_shares][-DAY_COUNT:][DAYS]
+    return np.take(names, generator.integers(2, size=len(DAYS)) + 2 * is_new), is_new
+
+
+@pytest.mark.parametrize("split", SPLITS)
+@pytest.mark.parametrize("names", [("v7", "v8", "v9-ios", "v9-web"), (7.1, 8.2, 9.1, 9.2)])
+@pytest.mark.parametrize("new_shares", [[1], [0.5], [0.1, 0.4, 0.5, 0.45, 0.9]])
+def test_values_of_the_newest_days_are_found(tmp_path, split, names, new_shares):
+    values, is_new = draw_releases(len(new_shares), new_shares, names)
+    holdout, (finding,), order = list_findings(tmp_path, values, **SPLITS[split])
+    assert (finding.kind, finding.column, finding.is_fault) == (RECENT_VALUE, "app", False)
+    block = holdout.features[:, : holdout.spec.features[0].width]
+    is_listed = np.isin(compute_row_hashes(block), np.uint64(finding.value_hashes))
+    assert (is_listed == is_new[order]).all()
+
+
+@pytest.mark.parametrize("split", SPLITS)
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    "draw_values",
+    [
+        lambda generator: np.char.mod("day %d", DAYS % 7),
+        lambda generator: DAYS % 7 >= 5,
+        lambda generator: generator.integers(200, size=len(DAYS)),
+        lambda generator: np.char.mod("shop %d", generator.integers(60, size=len(DAYS))),
+    ],
+    ids=["weekday", "weekend", "count", "shop"],
+)
+def test_periodic_and_steady_values_are_not_recent(tmp_path, split, seed, draw_values):
+    values = draw_values(np.random.default_rng(seed))
+    assert not list_findings(tmp_path, values, **SPLITS[split])[1]
+
+
+def test_weekday_of_a_short_table_is_not_recent(tmp_path):
+    table = set_column(TABLE, "weekday", np.char.mod("day %d", DAYS))[: 7 * DAILY_ROW_COUNT]
+    holdout = read_table(tmp_path, table)
+    assert not list_recent_findings(holdout, holdout.spec)
+
+
+@pytest.mark.parametrize("is_known", [False, True])
+def test_category_that_the_promoted_model_lacks_is_recent_without_a_timestamp(tmp_path, is_known):
+    values, promoted_values = draw_releases(0, [1])[0], draw_releases(1, [is_known])[0]
+    findings = list_findings(tmp_path, values, False, promoted_values)[1]
+    assert [(item.kind, len(item.value_hashes)) for item in findings] == [(NEW_CATEGORY, 2)] * (
+        not is_known
+    )
+
+
+@pytest.mark.parametrize("has_timestamp", [False, True])
+@pytest.mark.parametrize("is_new", [False, True])
+def test_new_required_column_is_found_without_a_split_by_day(tmp_path, has_timestamp, is_new):
+    values = np.random.default_rng(0).normal(size=len(DAYS))
+    values[DAYS < DAY_COUNT - 1 if is_new else values < 1] = np.nan
+    promoted_values = values * np.nan if is_new else values
+    findings = list_findings(tmp_path, values, has_timestamp, promoted_values, **SPLITS["card"])[1]
+    assert [(item.kind, item.column) for item in findings] == [(RECENT_COLUMN, "app")] * is_new
