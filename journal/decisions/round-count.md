@@ -91,6 +91,16 @@ In the warm start, the set kept a weight of .18 in the counts, against .02, so a
 **The loss under the second `isotropic_noise` is unexplained.** That job had 29 network rounds and the better network, and its attackers had a weight of .05 in the counts, against .02.
 Its first rules gained far less, as if a counted column had been rejected. Two attacked pairs on `card_window-900k` were identical.
 
+## All speed changes together
+
+These are the medians of the unused seeds 7101 to 7105 in process, as AUC and recall at 0.1%.
+
+| Table | c61e260f | b6472993 |
+|---|---|---|
+| `card_window` | .9484; .435 | .9483; .435 |
+| `instant_scams` | .9386; .294 | .9380; .294 |
+| `bank_pilot` | .9347; .237 | .9350; .236 |
+
 ## What stands in the way
 
 The recall reaches its target last, and follows the network's refinement. A warm start discards its parent's rules, so it repeats all of T. Keeping them would put it at the target

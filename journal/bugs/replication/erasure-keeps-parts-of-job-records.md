@@ -11,4 +11,10 @@
     retention period would lose its checks.
   - Reading a half-erased chunk in a copy as a tombstone. The copy's metadata is then still newer than its segment, which `verify` cannot
     tell from a truncated log.
+- **Why the copy has no fix in `verify`:** an erasure appends an entry. A copy that has read the segment before that, and the metadata after it, has the
+  same bytes as a replica that has lost its newest entry. `verify` must refuse that replica, so it refuses the copy. Writing a new segment instead of
+  overwriting the old one does not change that. A copy from a file system snapshot is not affected.
+- **Why the hashes have no fix:** a later job must recognize each row that its parent, or the promoted version, has trained on or reported on. Whatever
+  stored value allows that also confirms a known transaction, which is the leak. Every version must stay usable for a warm start, so that value must stay.
+- **Not tried:** rewriting the records of releases 0.1.0 to 0.4.0, which needs the new format above.
 - **Tests:** the expected failures in `tests/known_issues/test_erasure.py`.
