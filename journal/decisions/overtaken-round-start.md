@@ -15,3 +15,7 @@ state was dumped in either, and 330 further wipes and disk errors without the fi
 
 **Fix.** The helper keeps early keys until the round starts, as it already did with early levels. Ending the epoch instead would repeat the round. In 150 simulated
 schedules in which 3% of the role messages could overtake others, no other order caused a violation with the fix.
+
+**In the simulator.** The workload `overtaking` now keeps that order, with changes of generation and an archive that takes up to 2 s per request.
+None of 300 schedules had a violation. Without the fix, 6 of 100 stalled. Two first versions failed for the harness's sake: the archive stayed slow after the
+faults had ended, and a task's whole duration is fixed at its start.

@@ -10,6 +10,7 @@ class SimulatedArchive:
         self.failure_probability = 0.0
         self.request_seconds = 0.0
         self.request_count = 0
+        self.answer_time = 0.0  # When every task that has begun has its outcome.
         self.excluded_machines: set[int] = set()  # They cannot reach it.
         self.is_read_only = False
         self._scheduler = scheduler

@@ -271,6 +271,7 @@ class ReplicaProcess(Process):
             except OSError as error:
                 outcome = task.handle_failure, str(error)
             seconds = (archive.request_count - request_count) * archive.request_seconds
+            archive.answer_time = max(archive.answer_time, scheduler.now + seconds)
             scheduler.call_later(seconds + cluster.draw_delay_seconds(), finish_task, *outcome)
 
         if isinstance(task, ArchiveTask):
@@ -332,6 +333,7 @@ class Cluster:
         self.directories: list[SimulatedDisk] = []  # Their parents, with `voter.json`.
         self.retired_disks: defaultdict[int, list[SimulatedDisk]] = defaultdict(list)
         self.archives = defaultdict[str, SimulatedArchive](lambda: SimulatedArchive(scheduler))
+        self.reconnection_probability = 0.0  # Per role message.
         self.checker = LogChecker(self.disks, self.archives)
         self.processes: dict[int, ReplicaProcess] = {}
         self.stored_indexes: list[tuple[int, int]] = []  # The last durable and commit indexes.

@@ -91,9 +91,14 @@ class GenerationModelsWorkload(GenerationWorkload, NamedModelsWorkload):
 
 class GenerationJobSchedule(GenerationSchedule):
     def __init__(
-        self, cluster: Cluster, workload_type: type[GenerationWorkload] = GenerationWorkload
+        self,
+        cluster: Cluster,
+        workload_type: type[GenerationWorkload] = GenerationWorkload,
+        archive_probability: float = 0.7,
     ) -> None:
-        self._archive_url = _ARCHIVE_URL if cluster.scheduler.draw_boolean(0.7) else ""
+        self._archive_url = (
+            _ARCHIVE_URL if cluster.scheduler.draw_boolean(archive_probability) else ""
+        )
         faults = GenerationFaults(cluster, may_lose_disks=bool(self._archive_url))
         super().__init__(cluster, faults, [self._archive_url])
         self._workload = workload_type(cluster)
@@ -148,3 +153,22 @@ class GenerationJobSchedule(GenerationSchedule):
                 yield from operator.force_generation(indexes, self._archive_url)
                 return
             yield "repeat"
+
+
+class OvertakingJobSchedule(GenerationJobSchedule):
+    """The archive is slow during the faults, and role messages can overtake each other."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        super().__init__(cluster, archive_probability=1.0)
+        cluster.reconnection_probability = 0.03
+        self._archive = cluster.archives[_ARCHIVE_URL]
+
+    def _run_operator(self, procedure: Callable[[Operator], Command]) -> Command:
+        self._archive.request_seconds = self._scheduler.draw_duration(0.02, 2.0)
+        return super()._run_operator(procedure)
+
+    def _check_liveness(self) -> Generation:
+        # A task's whole duration is fixed at its start, so the other faults last until its end.
+        self._archive.request_seconds = 0.0
+        self._scheduler.run_for(max(self._archive.answer_time - self._scheduler.now, 0))
+        return super()._check_liveness()

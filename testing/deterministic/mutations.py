@@ -51,6 +51,11 @@ def _truncate_at_damage(
     return bool(not is_intact or original(filesystem, first_index, record, durable_index))
 
 
+def _drop_early_keys(original: Any, helper: Helper, message: object) -> None:
+    original(helper, message)
+    helper._early_keys.clear()
+
+
 def _forget_repair(original: Any, store: LogStore, *arguments: object) -> None:
     original(store, *arguments)
     store.unverified_index = 0
@@ -251,6 +256,7 @@ MUTATIONS = {
         "system", Epochs, "can_screen_small_groups", lambda original, epochs, screener_id: True
     ),
     "second-opening": Mutation("system", Helper, "handle_request", _open_sum_again),
+    "early-keys-dropped": Mutation("overtaking", Helper, "handle_request", _drop_early_keys),
     "no-range-check": Mutation("system", LeaderAggregator, "_check_range", _skip_range_check),
     "update-of-old-epoch": Mutation(
         "system", Subscriptions, "start_epoch", _offer_update_of_any_epoch

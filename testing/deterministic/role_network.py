@@ -1,4 +1,8 @@
-"""Carries the replicas' role messages as a connection does: in order, or not at all."""
+"""Carries the replicas' role messages as a connection does: in order, or not at all.
+
+A replica sends on its newest connection. So with `Cluster.reconnection_probability`, a message is
+the last one of its connection, and later messages can overtake it.
+"""
 
 from collections.abc import Mapping
 
@@ -33,6 +37,11 @@ class RoleNetwork:
             conditions.hold_times.get(link, 0.0),
             self._delivery_times.get(link, 0.0),
         )
+        probability = self._cluster.reconnection_probability
+        if probability and scheduler.draw_boolean(probability):
+            self._cluster.counts["reconnection of a role link"] += 1
+            time += scheduler.draw_duration(0.001, 0.5)
+            del self._delivery_times[link]
         scheduler.call_at(time, self._deliver_message, sender, link[1], message)
 
     def _deliver_message(self, sender: CoordinatorHost, index: int, message: RoleMessage) -> None:

@@ -8,7 +8,11 @@ from testing.deterministic.erasure import ErasureWorkload
 from testing.deterministic.evaluations import EvaluationWorkload
 from testing.deterministic.faults import FaultInjector
 from testing.deterministic.generation_faults import GenerationFaults
-from testing.deterministic.generation_jobs import GenerationJobSchedule, GenerationModelsWorkload
+from testing.deterministic.generation_jobs import (
+    GenerationJobSchedule,
+    GenerationModelsWorkload,
+    OvertakingJobSchedule,
+)
 from testing.deterministic.generation_schedule import ARCHIVE_URL_LISTS, GenerationSchedule
 from testing.deterministic.liveness import check_liveness
 from testing.deterministic.log_workload import LogWorkload
@@ -26,6 +30,7 @@ from testing.deterministic.system_workload import SystemWorkload
 # "evaluations" is "system" with evaluations between the training jobs.
 # "generation-jobs" is "system" with the commands and faults of "generations".
 # "generation-models" is the same for "models".
+# "overtaking" is "generation-jobs" with a slow archive, and role messages that change their order.
 WorkloadName = Literal[
     "log",
     "files",
@@ -34,6 +39,7 @@ WorkloadName = Literal[
     "generations",
     "generation-jobs",
     "generation-models",
+    "overtaking",
     "system",
     "training",
     "boosting",
@@ -61,6 +67,8 @@ def run_schedule(seed: int, workload_name: WorkloadName) -> ScheduleResult:
         GenerationJobSchedule(cluster).run_steps()
     elif workload_name == "generation-models":
         GenerationJobSchedule(cluster, GenerationModelsWorkload).run_steps()
+    elif workload_name == "overtaking":
+        OvertakingJobSchedule(cluster).run_steps()
     else:
         uses_real_engine = (
             workload_name in ("training", "boosting") or seed % REAL_ENGINE_PERIOD == 0

@@ -40,6 +40,13 @@ def test_jobs_run_through_changes_of_generation(first_seed):
     assert any(result.counts["member joins a generation"] for result in results)
 
 
+@pytest.mark.parametrize("first_seed", [0, 5])
+def test_overtaking_role_messages_and_a_slow_archive_stall_no_job(first_seed):
+    results = [run_schedule(seed, "overtaking") for seed in range(first_seed, first_seed + 5)]
+    assert all(result.counts["job finished"] for result in results)
+    assert all(result.counts["reconnection of a role link"] for result in results)
+
+
 @pytest.mark.parametrize(
     "workload_name", ["log", "generations", "generation-jobs", "system", "training"]
 )
@@ -140,6 +147,7 @@ def test_removal_of_crash_vectors_is_detected():
         ("noise-seed-to-leader", "noise seed", 0),
         ("small-groups-at-helper", "under 512 rows", 44),
         ("second-opening", "opened an update twice", 0),
+        ("early-keys-dropped", "liveness: the last job", 40),
         ("no-range-check", "did not sum exactly", 40),
         ("update-of-old-epoch", "refuses an honest update", 13),
         ("no-helper-replacement", "liveness", 6),
