@@ -1,9 +1,8 @@
 """Changes of the replicas while a replica or a member is offline."""
 
-import shutil
-
 import pytest
 
+from testing.live_directory import copy_live_directory
 from tests.coordinator.runbook import open_runbook
 
 
@@ -20,7 +19,7 @@ def test_archive_is_set_up_while_one_of_three_replicas_is_down(tmp_path):
 def test_member_that_was_offline_finds_the_moved_replicas(tmp_path):
     with open_runbook(tmp_path, replica_count=1) as runbook:
         member = runbook.cluster.directory / "members/member_0000"
-        offline_member = shutil.copytree(member, tmp_path / "offline")
+        offline_member = copy_live_directory(member, tmp_path / "offline")
         runbook.start_replicas(runbook.enroll_replica(0, "moved", runbook.reserve_address()))
         runbook.reconfigure_cluster()
         runbook.kill_replicas(runbook.directories[0])

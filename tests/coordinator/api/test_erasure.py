@@ -12,6 +12,7 @@ from fedauc.api import FedaucError
 from fedauc.deployment.archive_store import ArchiveStore
 from fedauc.replication.contract.archive import find_last_index
 from testing.erased_rows import list_files_with_rows, list_row_samples
+from testing.live_directory import copy_live_directory
 from tests.coordinator.runbook import SMALL_JOB, open_runbook
 from tests.support import wait_until
 
@@ -49,7 +50,7 @@ def test_erased_table_leaves_every_replica_and_the_archive_and_versions_stay(tmp
         runbook.wait_for_replicas(range(3), 6)
         new_rows = list_row_samples(directories[0] / "log") - old_rows
         assert len(list_files_with_rows(tmp_path, old_rows)) >= 3 + 3
-        backup = shutil.copytree(directories[1], tmp_path.with_name(f"{tmp_path.name}-backup"))
+        backup = copy_live_directory(directories[1], tmp_path.with_name(f"{tmp_path.name}-backup"))
 
         runbook.kill_replicas(directories[2])
         pattern = r"0 +complete *\n1 +complete *\n2 +unreachable"
