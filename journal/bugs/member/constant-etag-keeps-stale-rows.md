@@ -10,5 +10,10 @@
   would no longer match.
 - **Test:** `test_replaced_object_is_read_again_whatever_its_etag` and the test after it, in
   `tests/data/storage/test_source_contract.py`.
-- **Cost:** An object that is uploaded again unchanged is downloaded again. A constant ETag that looks like a digest
-  still makes two files look equal to the data checks, but not to the cache.
+- **Cost:** An object that is uploaded again unchanged is downloaded again.
+
+## A constant ETag that looks like a digest
+
+Evaluations and the data checks still took all such objects for one file. An ETag is now the checksum only if one of the listing's first eight objects has another one, or if it is the content's MD5.
+That takes one or two more HEAD requests per listing that needs a checksum. Verifying every ETag was rejected, because a bucket with SSE-KMS would then be downloaded for each evaluation.
+A source of one object is downloaded for its checksum, unless its ETag is that of a multipart upload, which nothing can verify. The test is `test_different_objects_with_one_etag_have_different_checksums`.

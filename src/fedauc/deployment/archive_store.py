@@ -14,11 +14,13 @@ import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
+from functools import partial
 from pathlib import Path
 from typing import Any, Protocol
 from urllib.parse import unquote, urlsplit
 
 from fedauc.data.storage import s3_settings
+from fedauc.data.storage.s3_listing import list_objects
 from fedauc.errors import FedaucError
 from fedauc.files import sync_path
 
@@ -244,7 +246,9 @@ class _S3Backend:
                 },
             },
         }
-        self._store = S3Store(bucket, prefix=unquote(key).strip("/") or None, **options)
+        self._store = S3Store(bucket, prefix=(prefix := unquote(key).strip("/")) or None, **options)
+        directory = f"{prefix}/{ENTRY_DIRECTORY}/".lstrip("/")
+        self._list_entries = partial(list_objects, settings, bucket, directory)
 
     def create_layout(self) -> None:
         """A prefix needs no creation."""
@@ -276,5 +280,4 @@ class _S3Backend:
         return self._store.head(name)
 
     def list_entry_names(self) -> list[str]:
-        batches = self._store.list(ENTRY_DIRECTORY)
-        return [item["path"].rpartition("/")[2] for batch in batches for item in batch]
+        return [item.key.rpartition("/")[2] for item in self._list_entries()]
