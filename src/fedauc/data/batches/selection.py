@@ -17,6 +17,7 @@ class Selection:
     # Set if every row's `number_columns` will be converted: the CSV parser then does it, faster.
     converts_all_rows: bool = False
     withheld_columns: Collection[str] = ()  # Null, even in a file that has them.
+    requires_labels: bool = False  # A total row then fails for its label, and needs no search.
 
 
 def select_features(

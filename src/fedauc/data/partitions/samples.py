@@ -217,18 +217,25 @@ def read_partition(
     keys, columns = table.list_column_keys(), request.columns
     if columns is None:
         columns = tuple(key for key in keys if key not in ("", normalize_column_name(label)))
+    parses_numbers = isinstance(table, CsvTable) and request.number_columns is not None
+    rule_key = normalize_column_name(rule.key_column or "") if rule else None
+    rule_columns = [name for name in columns if normalize_column_name(name) == rule_key]
     selection = Selection(
         [label, *columns, *key_columns],
         number_columns=columns if request.number_columns is None else request.number_columns,
         optional_columns=set(columns),
+        copied_columns=rule_columns if parses_numbers else (),
+        converts_all_rows=parses_numbers,
         withheld_columns=request.withheld_columns,
+        requires_labels=True,
     )
     late_columns = _list_late_columns(table, request, columns)
     early_columns = exclude_columns(selection.columns, late_columns)
     number_check = NumberCheck(table, selection, early_columns, request.number_columns is not None)
     row_bytes = table.estimate_row_bytes(selection.columns)
     rounded_columns = set(request.number_columns or ()).difference(request.withheld_columns)
-    if not plan.is_limited_by_bytes(row_bytes):  # Exact cells also serve a job with other types.
+    is_large = plan.is_limited_by_bytes(row_bytes)
+    if not (is_large or parses_numbers):  # Exact cells also serve a job with other types.
         rounded_columns.clear()
     max_sizes = plan.compute_sizes((1 << 62, 1 << 62), row_bytes)
     sampler = RowSampler(max_sizes, seed, request.id_column, request.expands_float_ids)
@@ -237,7 +244,7 @@ def read_partition(
     row_filter = rule and ReservedRowFilter(rule, keys, request.expands_float_ids)
     batches = table.read_batches(replace(selection, columns=early_columns))
     # The threads' heaps add up to 300 MiB, which neither a guess nor a large sample can spare.
-    if request.number_columns and not rounded_columns:
+    if request.number_columns and not is_large:
         batches = number_check.parse_ahead(batches)
     for batch in batches:
         spellings |= list_label_spellings(batch, label)

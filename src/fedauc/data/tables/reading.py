@@ -191,8 +191,8 @@ class CsvTable(Table):
 
     def read_batches(self, selection: Selection) -> Iterator[Batch]:
         batches = super().read_batches(selection)
-        # Elsewhere, a total row fails for its label.
-        if selection.converts_all_rows and self._layout.settings.footer_row_count is None:
+        may_miss_total = selection.converts_all_rows and not selection.requires_labels
+        if may_miss_total and self._layout.settings.footer_row_count is None:
             return refuse_total_row(batches, selection.number_columns)
         return batches
 
