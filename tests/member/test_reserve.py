@@ -23,6 +23,14 @@ def config(tmp_path):
     return config
 
 
+def test_record_that_no_file_can_take_is_logged(tmp_path, caplog):
+    for name in "records", "reserve":
+        (tmp_path / name).touch()  # Each write under this path fails.
+    SentRecord(tmp_path).add_update(1, 5, b"payload")
+    prefix, _, line = caplog.messages[-1].partition(": ")
+    assert prefix == "unsaved record of job 1" and json.loads(line)["base_version"] == 5
+
+
 def test_update_that_was_sent_after_a_failed_write_has_a_record_after_a_restart(config):
     sent_messages, record_path = [], config.directory / "records/job-000001.jsonl"
 

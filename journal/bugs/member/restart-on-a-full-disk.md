@@ -9,3 +9,8 @@
   without them, the next job's findings are all new, and the member declines that job's evaluations.
 - **Cost.** 4.25 MiB per member and model. Simulated members have no reserve. The tests inject the failed writes. On a full tmpfs, a member process that was killed twice kept its pins and the records of all 40 updates.
 - **Tests.** `tests/member/test_reserve.py`, `test_pins_of_a_job_on_a_full_disk_outlast_a_restart`.
+
+## A read-only directory
+
+A record that neither its file nor the reserve takes is now logged whole (`test_record_that_no_file_can_take_is_logged`). The files cannot have it after a restart: a member that may write nowhere has no state that outlasts it.
+The temporary directory was rejected, because the shipped unit and a container both clear it at a restart, and other users can write there. Declining would stop members that trained under 0.5.0. `state_directory` is the way to run from a read-only directory.

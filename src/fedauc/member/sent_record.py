@@ -1,7 +1,8 @@
 """A member's own record of what it sent: one JSON Lines file per job, under records/.
 
 A line is written and synced before its message is sent. If that fails, the line stays in memory
-and in a `ReserveFile` until a later write succeeds, so a full disk does not stop the member.
+and in a `ReserveFile` until a later write succeeds, so a full disk does not stop the member. If
+that file cannot take the line either, it is logged, because no other copy would outlast a restart.
 """
 
 import logging
@@ -133,7 +134,11 @@ class SentRecord:
                 next(iter(self._pending_lines.values())).popleft()
             self.flush_lines()
             if job_id in self._pending_lines:
-                self._reserve.append_entry(msgspec.msgpack.encode((job_id, line)))
+                self._reserve_line(job_id, line)
+
+    def _reserve_line(self, job_id: int, line: bytes) -> None:
+        if not self._reserve.append_entry(msgspec.msgpack.encode((job_id, line))):
+            logger.warning("unsaved record of job %d: %s", job_id, line.decode().rstrip())
 
     def _write_line(self, job_id: int, line: bytes) -> None:
         """Append all of `line`, or nothing."""
