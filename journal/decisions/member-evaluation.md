@@ -21,7 +21,7 @@ Options without numbers were rejected without a run.
 
 ## Measurements
 
-[The docs](../../docs/operators/evaluation.md#error-and-hostile-members) have the hostile members' effect. Its worst case is an AUC change of .91, for one day under ceilings of 45 days.
+[The docs](../../docs/operators/evaluation.md#error-and-hostile-members) have the hostile members' effect. Before [their limit](../bugs/evaluation/false-scores-move-the-auc.md), its worst case was an AUC change of .91, for one day under ceilings of 45 days.
 Forty seeds of the deterministic simulator had 65 evaluations and 185 elections, and no violation.
 
 An independent model tester found errors of at most 6e-5 under failover, overlapping exports, CSV, Delta and absent members. It found two misses of the goal of 2e-4, both from ties
@@ -49,7 +49,7 @@ The scores below are those of `tests/evaluation/test_refinement.py`: 1 to 3,000 
 | 10,087; 8 | 1000 to 1299 | 233 of 300 | 0 | 1.6e-4 |
 | 2,006; 32 | 1000 to 1299 | 233 of 300 | 21 | 2.7e-3 |
 
-Every segment has the same bins, and an update is limited to 4 MiB. So the last row misses, and `max_auc_error` says so.
+Every segment had the same bins, and an update is limited to 4 MiB. So the last row missed, [until edges were dropped](../bugs/evaluation/many-segments-miss-the-accuracy.md).
 
 ## A limit for one day
 
@@ -96,5 +96,5 @@ partly because a segment nearly equalled a day. No rule on counts can see that w
 
 ## Limits
 
-- The rules on differences miss exchanged rows, groupings that nearly coincide, some combinations of three row sets, and a member that alone has a class or a segment.
-- Hostile members' scores and amounts have no bound. Weights by enrolled shares cut a simulated median shift from .21 to .05, but the figures would no longer be those of the pooled rows.
+- The rules on row counts miss exchanged rows, groupings that nearly coincide, and some combinations of three row sets. [Sketches](../bugs/evaluation/equal-counts-hide-differences.md) find most of those.
+- Hostile members' effect on recalls and amounts has no bound.

@@ -11,6 +11,7 @@ from fedauc.data.csv.settings import CsvSettings
 from fedauc.errors import FedaucError
 from fedauc.evaluation.result import EvaluationResult
 from fedauc.member.consent import extend_consent
+from fedauc.member.trained_rows import TrainedRowNotes
 from fedauc.protocol.audit import AuditEvent
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.job_report import JobReport, MemberOutcome
@@ -50,6 +51,7 @@ __all__ = [
     "Promotion",
     "StagedJob",
     "TrainedModel",
+    "TrainedRowNotes",
     "VersionSummary",
     "compare_models",
     "evaluate_model",

@@ -60,7 +60,11 @@ class EvaluationWorkload(SystemWorkload):
             counts["excluded from an evaluation"] += "excluded" in statuses
 
     def _is_expected_failure(self, job: Job) -> bool:
-        """A result must be refused if it adds only the member that an earlier result excluded."""
+        """A result must be refused if only one member's rows differ from an earlier result's.
+
+        That is expected if the earlier result excluded the member, or it lacks one job's task.
+        """
+        answers = {key[:2] for key in self._updates}
         records = (decode_record(entry.data) for entry in self._cluster.checker.committed)
         ceilings = {item.name: item.row_ceilings for item in self._consortium.enrollments}
         return any(
@@ -69,8 +73,9 @@ class EvaluationWorkload(SystemWorkload):
             for record in records
             if isinstance(record, EvaluationCommitted)
             if record.job_id < job.job_id and record.result.version == job.evaluated_version
-            for member in record.result.members
+            for index, member in enumerate(record.result.members)
             if member.status == "excluded"
+            or ((job.job_id, index) in answers) != ((record.job_id, index) in answers)
             for class_name, row_count in zip(CLASS_NAMES, ceilings[member.name] or (), strict=True)
         )
 

@@ -5,23 +5,23 @@ import numpy as np
 
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.data.features.spec import CategoricalFeature, FeatureSpec
-from fedauc.evaluation.counts import count_rows
+from fedauc.evaluation.counts import ScoredRows, count_rows
 from fedauc.evaluation.disclosure import OpeningHistory, select_opened_counts
 from fedauc.evaluation.figures import add_weighted_recalls, compute_figures
 from fedauc.evaluation.layout import EvaluationSettings, create_layout
-from fedauc.evaluation.refinement import MAX_REFINEMENT_COUNT, refine_layout
+from fedauc.evaluation.refinement import refine_layout
 from fedauc.evaluation.result import EvaluationResult, MemberCounts
-from testing.count_sums import create_rows, get_counts
+from fedauc.evaluation.sketches import screen_histograms
+from testing.count_sums import METRICS, create_rows, get_counts
 
 MIN_ROWS, VALUES = 32, ("a", "b", "c", "d")
 SPEC = FeatureSpec((CategoricalFeature("s", VALUES),))
-METRICS = compute_metrics(*np.random.default_rng(0).normal([[2], [0]], size=(2, 5000)).astype("f4"))
 
 
-def evaluate_rows(results, rows, values=(), weight_column=None):
-    """Append the result and its `amount_row_counts` to `results`, and return the result."""
+def evaluate_rows(results, rows, values=(), weight_column=None, column="s"):
+    """Append the fields of the record to `results`. Return the result, or None if it is refused."""
     settings = EvaluationSettings(
-        version=1, segment_column="s", segment_values=tuple(values), weight_column=weight_column
+        version=1, segment_column=column, segment_values=tuple(values), weight_column=weight_column
     )
     history, layout = OpeningHistory(settings, SPEC), create_layout(settings, METRICS)
     for arguments in results:
@@ -32,7 +32,11 @@ def evaluate_rows(results, rows, values=(), weight_column=None):
     sums, openings = get_counts(layout, update), history.list_openings({"m": update.row_counts})
     is_opened = select_opened_counts(layout, sums, MIN_ROWS, openings)
     figures = add_weighted_recalls(compute_figures(layout, sums.histograms), sums, is_opened)
-    segments = sums.segments * is_opened.segments
+    (segments := sums.segments)[:] *= is_opened.segments
+    is_withheld, sketches = screen_histograms(layout, layout, sums, history.sketches, MIN_ROWS)
+    if is_withheld[:, 0].any():
+        return None
+    segments[is_withheld[:, 1:]] = 0
     result = EvaluationResult(
         **msgspec.structs.asdict(figures),
         **{"job_id": len(results), "model_name": "", "version": 1, "created_at": 0, "margin": ""},
@@ -42,7 +46,8 @@ def evaluate_rows(results, rows, values=(), weight_column=None):
         drift=None,
         members=[MemberCounts("m", "counted", update.row_counts)],
     )
-    results.append((result, (sums.amount_row_counts[0] * is_opened.amounts[0, :, 0]).tolist()))
+    amount_row_counts = (sums.amount_row_counts[0] * is_opened.amounts[0, :, 0]).tolist()
+    results.append((result, amount_row_counts, sketches))
     return result
 
 
@@ -72,11 +77,23 @@ def draw_clustered_rows(generator):
     return create_rows(labels, generator.choice(centers, row_count, p=shares) + offsets)
 
 
+def draw_clustered_segments(generator, segment_count):
+    """The segments have one distribution, or each has its own."""
+    if generator.integers(2):
+        rows = draw_clustered_rows(generator)
+        return rows._replace(segment_indexes=generator.integers(segment_count, size=len(rows[0])))
+    parts = [draw_clustered_rows(generator) for _ in range(segment_count)]
+    indexes = np.arange(segment_count).repeat([len(part.labels) for part in parts])
+    return ScoredRows(*map(np.concatenate, zip(*parts, strict=True)))._replace(
+        segment_indexes=indexes
+    )
+
+
 def count_until_refined(layout, rows):
     """Return the last layout, its counts, and the number of refinements."""
-    sums = get_counts(layout, count_rows(layout, rows, None))
-    for refinement_count in range(MAX_REFINEMENT_COUNT):
-        if (refined := refine_layout(layout, sums)) is None:
+    first_layout, refinement_count = layout, 0
+    while True:
+        sums = get_counts(layout, count_rows(layout, rows, None))
+        if (refined := refine_layout(layout, sums, first_layout, refinement_count + 1)) is None:
             return layout, sums, refinement_count
-        layout, sums = refined, get_counts(refined, count_rows(refined, rows, None))
-    return layout, sums, MAX_REFINEMENT_COUNT
+        layout, refinement_count = refined, refinement_count + 1

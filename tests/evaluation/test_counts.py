@@ -10,7 +10,7 @@ from fedauc.evaluation.layout import EvaluationSettings, create_layout
 from fedauc.evaluation.result import MemberCounts
 from fedauc.evaluation.validity import MAX_TOTAL_ROWS, complete_ceilings, create_vectors
 from fedauc.masking.streams import MAX_NOISE
-from testing.count_sums import create_rows, get_counts, sum_counts
+from testing.count_sums import METRICS, create_rows, get_counts, sum_counts
 
 SEGMENTS = "a", "b", "c", "d"
 DISTRIBUTIONS = {
@@ -54,7 +54,7 @@ def test_figures_equal_those_of_the_pooled_rows(seed, name, has_screener):
     layout = create_test_layout(generator, DISTRIBUTIONS[name])
     members = draw_members(generator, DISTRIBUTIONS[name])
     updates = [count_rows(layout, rows, None) for rows in members]
-    sums, counted = sum_counts(layout, updates, [None] * len(updates), generator, has_screener)
+    sums, counted, _ = sum_counts(layout, updates, [None] * len(updates), generator, has_screener)
     assert counted.tolist() == [list(update.row_counts) for update in updates]
     is_opened = select_opened_counts(layout, sums, 32)
     figures = add_weighted_recalls(compute_figures(layout, sums.histograms), sums, is_opened)
@@ -143,9 +143,9 @@ def test_large_class_is_counted_exactly_and_passes_the_range_check():
     rows = rows._replace(segment_indexes=np.zeros(len(labels), int), amounts=1e12 * labels)
     update = count_row_parts(layout, [rows] * 450, None, 1)
     expected = 450 * get_counts(layout, count_rows(layout, rows, None)).histograms
-    sums, counted = sum_counts(layout, [update], [None], generator)
+    sums, counted, _ = sum_counts(layout, [update], [None], generator)
     assert counted.tolist() == [[45_000, 44_955_000]] and np.array_equal(sums.histograms, expected)
-    vectors = create_vectors(layout, generator)
+    vectors = create_vectors(layout, METRICS, generator)
     assert np.abs(sums.values @ vectors.get_matrix()[: vectors.random_count].T).max() <= MAX_NOISE
 
 
@@ -182,7 +182,7 @@ def test_counts_beyond_the_declared_rows_are_left_out(attack, seed):
     updates = [count_rows(layout, rows, None) for rows in members]
     expected = sum(get_counts(layout, update).values for update in updates[1:])
     attack(get_counts(layout, updates[0]), updates[0])
-    sums, counted = sum_counts(layout, updates, [(1000, 10_000)] * 5, generator)
+    sums, counted, _ = sum_counts(layout, updates, [(1000, 10_000)] * 5, generator)
     assert not counted[0].any()
     assert np.array_equal(sums.values, expected)
 

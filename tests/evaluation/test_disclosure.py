@@ -80,7 +80,7 @@ def test_differing_rows_do_not_cancel_between_members():
 def draw_days(generator):
     """Return the rows of up to three days, and each day's end."""
     sizes = generator.choice([0, 1, 5, 40, 70, 150], (generator.integers(1, 4), len(VALUES)))
-    sizes[:, 0] += MIN_ROWS  # No segment nearly equals a day: see tests/known_issues.
+    sizes[:, 0] += MIN_ROWS  # No segment nearly equals a day: see test_sketches.py.
     indexes = np.tile(np.arange(len(VALUES)), len(sizes)).repeat(sizes.ravel())
     return create_fraud_rows(generator, indexes), 100 + sizes.sum(axis=1).cumsum()
 

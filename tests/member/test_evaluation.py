@@ -83,7 +83,7 @@ class ExportingBank(EvaluatingBank):
 
 
 def assert_figures_are_those_of(table, model, layout, updates, generator):
-    sums, _ = sum_counts(layout, updates, [None] * len(updates), generator)
+    sums = sum_counts(layout, updates, [None] * len(updates), generator).sums
     is_opened = select_opened_counts(layout, sums, 1)
     overall = add_weighted_recalls(compute_figures(layout, sums.histograms), sums, is_opened)
     labels, scores = table["label"].to_numpy(), predict_table(model, table)

@@ -169,7 +169,7 @@ def test_rows_of_an_ancestor_with_other_inputs_are_recognized(bank, models, days
     assert bank.count_rows(models["new category"], [2, 1], 1) == DAY_COUNTS
 
 
-def test_only_the_required_note_needs_consent_to_its_columns(bank, models, days, tmp_path):
+def test_no_note_needs_consent_to_a_column_that_the_version_lacks(bank, models, days, tmp_path):
     bank.write_file("a.parquet", days[0])
     bank.join_job(models["values"])
     bank.join_job(model := create_model(tmp_path, None, ignore=("country",)), 2, 2)
@@ -178,8 +178,50 @@ def test_only_the_required_note_needs_consent_to_its_columns(bank, models, days,
     bank.write_file("b.parquet", pa.concat_tables(days[:2]))
     counted = bank.evaluate_task(create_task(model, [2, 1]), 2)
     assert counted.counter.update.row_counts == DAY_COUNTS and "country" not in counted.columns
-    with pytest.raises(ConsentError, match="'country'"):
-        bank.count_rows(model, [2, 1], 1)
+    counted = bank.evaluate_task(create_task(model, [2, 1]), 1)
+    assert counted.counter.update.row_counts == DAY_COUNTS and "country" not in counted.columns
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_rows_without_ids_need_no_column_that_a_missed_job_dropped(
+    bank, models, days, tmp_path, seed
+):
+    generator = np.random.default_rng(seed)
+    dropped = generator.choice(FEATURE_COLUMNS, seed % 3 + 1, replace=False).tolist()
+    bank.write_file("a.parquet", days[0])
+    bank.join_job(models["values"])
+    table = pa.concat_tables(days[seed % 2 : 2]).drop_columns(dropped)
+    bank.write_file("ab"[seed // 2 % 2] + ".parquet", table)
+    model = create_model(tmp_path, None, **{("ignore", "optional")[seed % 5 == 0]: (*dropped,)})
+    try:
+        row_count = sum(bank.count_rows(model, [2, 1], 1))
+    except UnknownRowsError:
+        assert "risk" in dropped  # The other columns do not identify a row.
+    else:
+        assert 0.98 * len(days[1]) <= row_count <= len(days[1])
+
+
+@pytest.mark.parametrize("kind", ["id", "values"])
+@pytest.mark.parametrize("new_day_count", [0, 2])
+def test_file_with_reference_rows_is_left_out(bank, models, days, tmp_path, kind, new_day_count):
+    bank.write_file("a.parquet", days[0])
+    bank.join_job(models[kind])
+    table = draw_day(np.random.default_rng(0), 3000, 300)  # The held-out table.
+    bank.write_file("b.csv", pa.concat_tables([table, *days[:new_day_count]]))
+    bank.write_file("c.parquet", days[2])
+    counted = bank.evaluate_task(create_task(models[kind], [1]))
+    assert counted.counter.update.row_counts == DAY_COUNTS
+    assert counted.findings[-1].message.text.endswith("rows of the held-out table: 1")
+
+
+def test_new_rows_count_although_they_have_the_ids_of_the_held_out_table(bank, models, days):
+    bank.write_file("a.parquet", days[0])
+    bank.join_job(models["id"])
+    held_out, table = (draw_day(np.random.default_rng(seed), 3000, 300) for seed in (0, 5))
+    for name in "id", "label":
+        table = replace_column(table, name, held_out[name])
+    bank.write_file("b.parquet", table)
+    assert bank.count_rows(models["id"]) == (300, 2700)
 
 
 def test_stored_hashes_do_not_change(models, days):

@@ -15,6 +15,7 @@ from fedauc.pki.identity import DEFAULT_MODEL
 if TYPE_CHECKING:
     from fedauc.client.model_file import TrainedModel
     from fedauc.client.scoring.evaluation import Comparison, Evaluation, ThresholdOutcome
+    from fedauc.member.trained_rows import TrainedRowNotes
 
 ModelArgument = Annotated[
     str, typer.Argument(metavar="MODEL", help="A safetensors file or a version number.")
@@ -65,6 +66,7 @@ def show_evaluation(
         by=by,
         weight_column=weight_column,
         may_fork=True,
+        notes=_find_notes([model]),
     )
     if json_output:
         print_json(evaluation)
@@ -157,6 +159,7 @@ def show_comparison(
         all_rows=all_rows,
         csv=parse_csv_options(csv),
         may_fork=True,
+        notes=_find_notes([first, second]),
     )
     if json_output:
         print_json(comparison)
@@ -188,6 +191,15 @@ def _resolve_model(name: str, operator: Path | None, model_name: str) -> "Traine
         return cluster.get_model(int(name), model_name)
 
 
+def _find_notes(names: list[str]) -> "TrainedRowNotes | None":
+    """Return those beside the first model file that is in a member's directory."""
+    from fedauc.member.trained_rows import TRAINED_DIRECTORY, TrainedRowNotes
+
+    paths = (Path(name) for name in names if not name.isdecimal() and Path(name).is_file())
+    directories = (path.resolve().parent for path in paths)
+    return next((TrainedRowNotes(x) for x in directories if (x / TRAINED_DIRECTORY).is_dir()), None)
+
+
 def _print_limits(selection_error: str, models: "list[TrainedModel | str]") -> None:
     if selection_error:
         print(f"Rows that the split rule never trains on: no result, because {selection_error}")
@@ -197,8 +209,11 @@ def _print_limits(selection_error: str, models: "list[TrainedModel | str]") -> N
 
 def _print_metrics(evaluations: dict[str, "Evaluation"], is_untrained: bool) -> None:
     first = next(iter(evaluations.values()))
+    title = "Rows that the split rule never trains on" if is_untrained else "All rows"
+    if first.member_row_count:
+        title = f"Without the {first.member_row_count:,} rows that this member has trained on"
     print(
-        f"{'Rows that the split rule never trains on' if is_untrained else 'All rows'}: "
+        f"{title}: "
         f"{first.fraud_row_count:,} fraud and {first.legitimate_row_count:,} legitimate rows"
     )
     if first.merged_row_count and not is_untrained:

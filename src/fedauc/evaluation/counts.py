@@ -64,12 +64,13 @@ def count_row_parts(
             if (size := part_sizes[class_index]) < len(indexes):
                 indexes = generator.choice(indexes, size, replace=False)
             bins, segments = layout.find_bins(rows.scores[indexes]), rows.segment_indexes[indexes]
-            cells = np.bincount(
-                (segments + 1) * layout.bin_count + bins,
-                minlength=(layout.segment_count + 1) * layout.bin_count,
-            ).reshape(-1, layout.bin_count)
-            counts.histograms[class_index] += cells.sum(axis=0)
-            counts.segments[class_index] += cells[1:]
+            counts.histograms[class_index] += np.bincount(bins, minlength=layout.bin_count)
+            for index, own_layout in enumerate(layout.segment_layouts):
+                own_bins = bins[is_selected := segments == index]
+                if layout.segment_edges:
+                    own_bins = own_layout.find_bins(rows.scores[indexes[is_selected]])
+                cells = np.bincount(own_bins, minlength=layout.bin_count)
+                counts.segments[class_index, index] += cells
             if class_index == 0:
                 for index, first_bin in enumerate([*layout.first_alert_bins, 0]):
                     values = rows.amounts[indexes[bins >= first_bin]]

@@ -6,7 +6,8 @@ same rows, and share one division.
 
 Invariant: no part has under `min_sum_rows` rows, and no difference between the parts of two
 divisions has, unless it is empty. The exceptions are the bins of an opened histogram, and the row
-counts of segments and amounts, which only the leader learns. `differences` covers the whole sums.
+counts of segments and amounts, which only the leader learns. `differences` covers the whole sums,
+and `sketches` the differences that row counts do not show.
 """
 
 import math
@@ -47,12 +48,16 @@ class OpeningHistory:
 
     def __init__(self, settings: EvaluationSettings, spec: FeatureSpec) -> None:
         self.row_counts: dict[int, RowCounts] = {}  # By job ID.
+        self.sketches: list[bytes] = []
         self._settings, self._spec = settings, spec
         self._segments: list[dict[RowSet, Segments]] = [{}, {}]  # By class.
         self._amounts: dict[RowSet, Amounts] = {}
 
-    def add_result(self, result: EvaluationResult, amount_row_counts: Sequence[int]) -> None:
-        """`amount_row_counts` is that of `EvaluationCommitted`."""
+    def add_result(
+        self, result: EvaluationResult, amount_row_counts: Sequence[int], sketches: bytes
+    ) -> None:
+        """The arguments are fields of `EvaluationCommitted`."""
+        self.sketches.append(sketches)
         counts = {member.name: member.row_counts for member in result.members}
         self.row_counts[result.job_id], settings = counts, result.settings
         if _is_same_column(settings.segment_column, self._settings.segment_column):

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.thresholds import ALERT_RATE
 from fedauc.evaluation.counts import join_limbs
+from fedauc.evaluation.influence import HOSTILE_SHARE
 from fedauc.evaluation.layout import CountVectors, Layout
 from fedauc.evaluation.refinement import compute_tie_errors
 from fedauc.evaluation.result import (
@@ -19,7 +20,6 @@ from fedauc.evaluation.result import (
     MemberCounts,
 )
 
-HOSTILE_SHARE = 0.05  # Of the members.
 MAX_USAGE_RATIO, MIN_EXCESS_ROWS, MIN_EXCESS_SHARE = 5, 10, 0.01
 _WARNING_PREFIX = " Warning: "  # Stored results have it in `margin`.
 
@@ -123,6 +123,23 @@ def describe_excess(members: list[MemberCounts], ceilings: Counts) -> str:
         f"{MAX_USAGE_RATIO} times the median share of their ceilings. They have {shares[0]:.1%} "
         f"of the fraud rows and {shares[1]:.1%} of the legitimate rows."
     )
+
+
+def describe_influence(excessive_names: list[str], auc_change: float) -> str:
+    """The arguments are from a `CountScreening`."""
+    text = ""
+    if excessive_names:
+        text += (
+            f"{_WARNING_PREFIX}{len(excessive_names)} of them, such as {excessive_names[0]}, were "
+            "left out, because their scores differ from the others' and would change the AUC by "
+            "more than their enrolled shares. Hostile members do that, and so can a fraud attack."
+        )
+    if auc_change:
+        text += (
+            f"{_WARNING_PREFIX}a few counted members' scores differ from the others', and change "
+            f"the AUC by about {auc_change:.2f}."
+        )
+    return text
 
 
 def summarize_result(result: EvaluationResult) -> EvaluationSummary:

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.thresholds import Threshold
+from fedauc.data.features.hash_filter import HashFilter
 
 SPACED_EDGE_COUNT = 4096  # Ordinary scores then need no `refinement`.
 RANGE_MARGIN = 0.5  # Of the held-out scores' range, on each side.
@@ -37,12 +38,13 @@ class EvaluationSettings(msgspec.Struct, frozen=True, kw_only=True):
         return list(filter(None, [self.segment_column, self.weight_column]))
 
 
-class Layout(msgspec.Struct, frozen=True, dict=True):
+class Layout(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     """Bin i has the scores above edge i - 1, up to edge i."""
 
     settings: EvaluationSettings
     edges: bytes  # Ascending float32 values.
     thresholds: list[Threshold]
+    segment_edges: tuple[bytes, ...] = ()  # If set, each segment has its own, as many as `edges`.
 
     @property
     def bin_count(self) -> int:
@@ -51,6 +53,12 @@ class Layout(msgspec.Struct, frozen=True, dict=True):
     @property
     def segment_count(self) -> int:
         return len(self.settings.segment_values)
+
+    @cached_property
+    def segment_layouts(self) -> list["Layout"]:
+        """Each has the bins of one segment's histograms."""
+        all_edges = self.segment_edges or [self.edges] * self.segment_count
+        return [Layout(self.settings, edges, self.thresholds) for edges in all_edges]
 
     @cached_property
     def edge_ranks(self) -> NDArray[np.int64]:
@@ -117,4 +125,5 @@ class EvaluationTask(msgspec.Struct, frozen=True, omit_defaults=True):
     layout: Layout
     model: bytes = b""  # An encoded `StoredModel`. Members keep their scores for a refinement.
     trained_job_ids: tuple[int, ...] = ()  # The version's job and its ancestors, from the newest.
+    reference_filter: HashFilter | None = None  # See `splitting/reference_filter.py`.
     ignorable_fields: tuple[str, ...] = ()  # See `fedauc.wire`.

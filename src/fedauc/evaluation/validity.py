@@ -3,20 +3,34 @@
 The screening vectors are secret sets of bins. A histogram of n rows has exactly n in the set of all
 bins, and from 0 to n in every other. So the screener never refuses an honest group, and a member
 gains little from negative counts. The leader refuses a declaration above the member's ceilings.
+The sets above a quantile also give each group's mean rank, whose effect `influence` limits.
 """
 
+from itertools import accumulate
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.algorithms.metrics import Metrics
+from fedauc.evaluation.influence import (
+    MIN_REPORTED_DEVIATION,
+    QUANTILE_COUNT,
+    ClassGroups,
+    count_hostile_members,
+    draw_quantile_scores,
+    estimate_auc_change,
+    find_excessive_groups,
+)
 from fedauc.evaluation.layout import CountVectors, Layout
 from fedauc.masking.plan import FULL_LEVEL, Integers, SumPlan, create_plan, decode_plan, encode_plan
 from fedauc.masking.quantization import FULL_SCALE_ROWS, TYPICAL_NORM, Vectors
 from fedauc.masking.summaries import Summaries
 from fedauc.screening.admission import compute_unenrolled_limits, convert_row_ceilings
 
-RANGE_VECTOR_COUNT, SCORE_SET_COUNT, SEGMENT_SET_COUNT = 12, 40, 12
+RANGE_VECTOR_COUNT, SCORE_SET_COUNT, SEGMENT_SET_COUNT = 12, 32, 12
+TAIL_SET_COUNT = 2 * QUANTILE_COUNT  # The last vectors.
 UNIT_NORMS = TYPICAL_NORM, TYPICAL_NORM  # Under these, the screener's products are counts.
 REQUEST_PREFIX = b"counts:"  # No request of a training round starts with it.
 MAX_TOTAL_ROWS = 2**31 - 1  # Of a class. The sum of more could wrap around.
@@ -33,6 +47,22 @@ class CountPlan(NamedTuple):
     )
 
 
+class CountScreening(msgspec.Struct, frozen=True):
+    """The screener's reply."""
+
+    excessive_indexes: list[int]  # Of the updates in the groups that `influence` leaves out.
+    auc_change: float  # Of `estimate_auc_change`, for the remaining groups.
+
+
+class _Request(msgspec.Struct, frozen=True):
+    """Each list is [update_count, 2]."""
+
+    group_indexes: list[tuple[int, int]]
+    row_counts: list[tuple[float, float]]  # The mean of the term's group.
+    enrolled_shares: list[tuple[float, float]]
+    hostile_count: int
+
+
 def complete_ceilings(row_ceilings: RowCeilings) -> RowCeilings:
     """Limit each member without ceilings as training does, in each class that has any."""
     enrolled = convert_row_ceilings(row_ceilings)
@@ -42,10 +72,12 @@ def complete_ceilings(row_ceilings: RowCeilings) -> RowCeilings:
     return [ceilings or default for ceilings in row_ceilings]
 
 
-def create_vectors(layout: Layout, generator: np.random.Generator) -> Vectors:
-    vector_count = RANGE_VECTOR_COUNT + SCORE_SET_COUNT + SEGMENT_SET_COUNT
+def create_vectors(layout: Layout, metrics: Metrics, generator: np.random.Generator) -> Vectors:
+    """`metrics` are those of the evaluated version."""
+    sizes = RANGE_VECTOR_COUNT, SCORE_SET_COUNT, SEGMENT_SET_COUNT, TAIL_SET_COUNT
+    *starts, vector_count = accumulate(sizes)
     matrix = np.zeros((vector_count, layout.length), np.int8)
-    ranges, scores, segments = np.split(matrix, [RANGE_VECTOR_COUNT, -SEGMENT_SET_COUNT])
+    ranges, scores, segments, tails = np.split(matrix, starts)
     ranges[:] = generator.integers(-2, 2, ranges.shape) * generator.choice([-1, 1], ranges.shape)
     # An honest member's products must pass the range check whatever its row count. So they have
     # only the amounts' limbs, and the differences between the segments' totals and their bins.
@@ -57,6 +89,8 @@ def create_vectors(layout: Layout, generator: np.random.Generator) -> Vectors:
     histograms[0] = 1
     cells = CountVectors(layout, segments).segments
     cells[:] = _draw_sets(cells.shape, generator)
+    last_bins = layout.find_bins(draw_quantile_scores(metrics, generator).ravel())
+    CountVectors(layout, tails).histograms[:] = np.arange(layout.bin_count) > last_bins[:, None]
     return Vectors(matrix.tobytes(), [1.0] * vector_count, RANGE_VECTOR_COUNT)
 
 
@@ -70,7 +104,7 @@ def plan_counts(
 ) -> CountPlan:
     """Group the terms as training does, and give every row the weight 1."""
     indexes, declared_counts = summaries.member_indexes, summaries.row_counts
-    is_excessive = declared_counts > convert_row_ceilings(row_ceilings)[indexes]
+    is_excessive = declared_counts > (ceilings := convert_row_ceilings(row_ceilings)[indexes])
     sizes = declared_counts.clip(max=np.iinfo(np.int16).max) * ~is_excessive.any(
         axis=1, keepdims=True
     )
@@ -83,18 +117,57 @@ def plan_counts(
     terms["batch_size"] = terms["class_weight"] = FULL_SCALE_ROWS * weights
     plan, row_counts = SumPlan(encode_plan(terms)), declared_counts * weights
     means = plan.compute_group_totals(row_counts) / plan.compute_group_totals(weights).clip(1)
-    return CountPlan(plan, REQUEST_PREFIX + means.tobytes(), row_counts)
+    has_ceilings = (ceilings < MAX_TOTAL_ROWS).all(axis=0)
+    enrolled = np.where(has_ceilings, ceilings, row_counts) * row_counts.any(axis=1, keepdims=True)
+    request = _Request(
+        plan.group_indexes.tolist(),
+        means.tolist(),
+        (enrolled / enrolled.sum(axis=0).clip(1)).tolist(),
+        count_hostile_members(len(row_ceilings)),
+    )
+    return CountPlan(plan, REQUEST_PREFIX + msgspec.msgpack.encode(request), row_counts)
 
 
 def screen_counts(
     request: bytes, products: NDArray[np.float64], compute_level_ratios: object = None
 ) -> tuple[NDArray[np.float64], bytes]:
     """A `ScreenProducts`. A valid update gets level 1, at which the helper adds no noise."""
-    totals = np.frombuffer(request.removeprefix(REQUEST_PREFIX)).reshape(-1, 2, 1)
+    terms = msgspec.msgpack.decode(request.removeprefix(REQUEST_PREFIX), type=_Request)
+    totals = np.reshape(terms.row_counts, (-1, 2, 1))
     counts = products[..., RANGE_VECTOR_COUNT:]
-    is_valid = (counts >= 0) & (counts <= totals * (1 + TOLERANCE))
-    is_valid &= counts[..., :1] >= totals * (1 - TOLERANCE)
-    return np.asarray(is_valid.all(axis=(1, 2)) / FULL_LEVEL), b""
+    is_in_range = (counts >= 0) & (counts <= totals * (1 + TOLERANCE))
+    is_in_range &= counts[..., :1] >= totals * (1 - TOLERANCE)
+    is_valid = np.asarray(is_in_range.all(axis=(1, 2)))
+    is_excessive, changes = np.zeros_like(is_valid), []
+    for class_index in range(2):
+        groups, rows, indexes = _list_class_groups(terms, counts, is_valid, class_index)
+        is_excessive[rows] |= find_excessive_groups(groups, terms.hostile_count)[indexes]
+    for class_index in range(2):
+        groups, *_ = _list_class_groups(terms, counts, is_valid & ~is_excessive, class_index)
+        changes.append(groups.compute_changes(groups.row_counts > 0, MIN_REPORTED_DEVIATION))
+    reply = CountScreening(
+        np.flatnonzero(is_excessive).tolist(), estimate_auc_change(changes, terms.hostile_count)
+    )
+    return (is_valid & ~is_excessive) / FULL_LEVEL, msgspec.msgpack.encode(reply)
+
+
+def _list_class_groups(
+    terms: _Request, counts: NDArray[np.float64], is_kept: NDArray[np.bool_], class_index: int
+) -> tuple[ClassGroups, NDArray[np.intp], NDArray[np.intp]]:
+    """Return the groups of the kept updates, those updates' indexes, and the group of each."""
+    group_indexes, row_counts, enrolled_shares = (
+        np.reshape(values, (-1, 2))[:, class_index]
+        for values in (terms.group_indexes, terms.row_counts, terms.enrolled_shares)
+    )
+    rows = np.flatnonzero(is_kept & (group_indexes >= 0))
+    indexes = np.unique(group_indexes[rows], return_inverse=True)[1]
+    tails = counts[:, class_index, -TAIL_SET_COUNT:].reshape(len(counts), 2, QUANTILE_COUNT)
+    ranks = (1, -1)[class_index] * tails[:, class_index].mean(axis=1)
+    sizes, shares, rank_sums = (
+        np.bincount(indexes, values[rows]).astype(np.float64)
+        for values in (row_counts, enrolled_shares, ranks)
+    )
+    return ClassGroups(sizes, shares, rank_sums / sizes), rows, indexes
 
 
 def _draw_sets(shape: tuple[int, ...], generator: np.random.Generator) -> NDArray[np.int64]:

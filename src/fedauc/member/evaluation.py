@@ -1,6 +1,6 @@
 """Scores the rows that did not train a version, within the member's consent, and counts them."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import CancelledError
 from contextlib import contextmanager
 from dataclasses import replace
@@ -19,21 +19,21 @@ from fedauc.data.encoding.labels import LabelReader
 from fedauc.data.encoding.ranges import check_ranges
 from fedauc.data.encoding.segments import SegmentMatcher
 from fedauc.data.errors import DataError
-from fedauc.data.splitting.row_hashes import exclude_columns
+from fedauc.data.splitting.reference_filter import has_reference_rows, hash_fraud_rows
+from fedauc.data.splitting.row_hashes import Hashes, Mask, exclude_columns
 from fedauc.data.storage.base import SourceFile, StorageError, download_files
 from fedauc.data.storage.sources import create_empty_source_error, scan_source
 from fedauc.data.tables.reading import open_table, report_read_errors
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError
 from fedauc.evaluation.counts import CountUpdate, ScoredRows, count_row_parts
-from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask, Layout
+from fedauc.evaluation.layout import EvaluationTask, Layout
 from fedauc.member.consent import CONSENT_FILE, ConsentError, check_job_settings, load_consent
 from fedauc.member.data_checks import LocalFinding
 from fedauc.member.data_loader import DataLoader
 from fedauc.member.partition_cache import read_revisions
-from fedauc.member.row_keys import hash_sampled_ids
 from fedauc.member.row_store import IdentifiedRows, RowStore
-from fedauc.member.trained_rows import TrainedRowFilter, TrainedRowNotes
+from fedauc.member.trained_rows import TrainedRowFilter, TrainedRowNotes, UnknownRowsError
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.promoted_model import decode_stored_model
 from fedauc.training.contract.interface import MemberPlan
@@ -81,14 +81,14 @@ def count_untrained_rows(
         model.feature_spec, model.version, task.trained_job_ids, plan.trained_job_id or 0
     )
     for is_repetition in False, True:
-        reader = _RowReader(config, model, task.layout.settings, row_filter, is_cancelled)
+        reader = _RowReader(config, model, task, row_filter, is_cancelled)
         source, store = scan_source(loader.source), RowStore(config.state_root)
         if source.is_absent:
             raise create_empty_source_error(loader.source)
         errors, revisions = list(source.errors), read_revisions(source.files)
-        new_files = _select_new_files(source.files, row_filter, errors)
+        files = _index_files(source.files, errors)
         with loader.unload_samples():
-            checksums = _store_rows(new_files, reader, store, errors)
+            checksums = _store_new_files(files, row_filter.files, reader, store, errors)
         # As in training, changed files repeat only the first read: an export may never pause.
         if is_repetition or not errors:
             break
@@ -99,39 +99,51 @@ def count_untrained_rows(
         raise errors[0]
     if load_consent(config.state_directory) != reader.consent:
         raise ConsentError(f"{CONSENT_FILE} changed while the files were read")
-    row_filter.check_chance_matches(reader.ambiguous_row_count, reader.new_row_count)
+    if row_filter.has_frequent_matches(*reader.row_counts):
+        raise UnknownRowsError(
+            "this member's rows cannot be told apart without id_column: "
+            f"{reader.row_counts[0] / reader.row_counts.sum():.0%} of its new files' rows equal a "
+            "trained row, and equal rows are frequent, so the others would give biased figures; "
+            "add each day as a new file, or train a version with id_column"
+        )
     findings = [loader.describe_unreadable_files(errors, file_count)] if errors else []
-    if count := reader.ambiguous_row_count:
-        text = f"rows left out because they have no ID, and may have trained: {count:,}"
-        findings.append(LocalFinding(DataFinding(kind="copies", text=text)))
+    for text, count in [
+        ("rows left out because they have no ID, and may have trained", reader.row_counts[0]),
+        ("files left out because they have rows of the held-out table", reader.shared_file_count),
+    ]:
+        if count:
+            findings.append(LocalFinding(DataFinding(kind="copies", text=f"{text}: {count:,}")))
     rows, limits = store.merge_ids(), (plan.row_ceilings, config.min_class_rows)
     counter = RowCounter(lambda layout: count_row_parts(layout, rows, *limits), task.layout)
     checksum = xxh3_128_hexdigest("".join(checksums).encode())
     return CountedRows(counter, reader.columns, checksum, findings)
 
 
-def _select_new_files(
-    files: Sequence[SourceFile], row_filter: TrainedRowFilter, errors: list[DataError]
-) -> dict[str, SourceFile]:
-    """Return the files that no note has, by checksum."""
-    new_files: dict[str, SourceFile] = {}
+def _index_files(files: Sequence[SourceFile], errors: list[DataError]) -> dict[str, SourceFile]:
+    """Return the distinct files by checksum."""
+    distinct_files: dict[str, SourceFile] = {}
     for file in files:
         with _collect_file_error(errors), report_read_errors(file.name):
-            if (checksum := file.compute_checksum()) not in row_filter.files:
-                new_files.pop(checksum, None)  # The last row of an ID counts, in path order.
-                new_files[checksum] = file
-    return new_files
+            checksum = file.compute_checksum()
+            distinct_files.pop(checksum, None)  # The last row of an ID counts, in path order.
+            distinct_files[checksum] = file
+    return distinct_files
 
 
-def _store_rows(
-    files: dict[str, SourceFile], reader: "_RowReader", store: RowStore, errors: list[DataError]
+def _store_new_files(
+    files: dict[str, SourceFile],
+    noted_checksums: set[str],
+    reader: "_RowReader",
+    store: RowStore,
+    errors: list[DataError],
 ) -> list[str]:
-    """Return the checksums of those of `files` that were readable."""
+    """Return the checksums of the files that count."""
+    new_files = {key: file for key, file in files.items() if key not in noted_checksums}
     checksums = []
-    for checksum, file in zip(files, download_files(list(files.values())), strict=True):
+    for checksum, file in zip(new_files, download_files(list(new_files.values())), strict=True):
         with _collect_file_error(errors):
-            store.add_file(reader.read_file(file))
-            checksums.append(checksum)
+            if reader.store_file(file, store, files):
+                checksums.append(checksum)
     return checksums
 
 
@@ -146,17 +158,23 @@ def _collect_file_error(errors: list[DataError]) -> Iterator[None]:
         errors.append(error.with_traceback(None))
 
 
+class _FileCounts:
+    def __init__(self) -> None:
+        self.row_counts = np.zeros(2, np.int64)  # Of the ambiguous rows, and of the new ones.
+        self.fraud_hashes: list[Hashes] = []  # Of the new rows.
+
+
 class _RowReader:
     def __init__(
         self,
         config: MemberConfig,
         model: TrainedModel,
-        settings: EvaluationSettings,
+        task: EvaluationTask,
         row_filter: TrainedRowFilter,
         is_cancelled: Callable[[], bool],
     ) -> None:
         spec, consent = model.feature_spec, load_consent(config.state_directory)
-        withheld_columns = consent.check_job(model.label, spec)
+        settings, withheld_columns = task.layout.settings, consent.check_job(model.label, spec)
         own_columns = [model.label, *spec.column_names, *filter(None, [spec.id_column])]
         other_columns = exclude_columns(settings.list_columns(), spec.column_names)
         other_columns += exclude_columns(row_filter.required_columns, own_columns + other_columns)
@@ -175,44 +193,71 @@ class _RowReader:
             optional_columns={*spec.optional_columns, *older_columns},
             withheld_columns=withheld_columns,
         )
-        self._compared_columns = exclude_columns(row_filter.compared_columns, own_columns)
-        self.consent, self.ambiguous_row_count, self.new_row_count = consent, 0, 0
-        self._is_cancelled = is_cancelled
+        self.consent, self.row_counts = consent, _FileCounts().row_counts
+        self.shared_file_count = 0  # Of the files that have reference rows.
+        self._is_cancelled, self._reference_filter = is_cancelled, task.reference_filter
         self._model, self._settings, self._csv = model, settings, config.csv
         self._scorer, self._row_filter = Scorer(model, config.allowed_modules), row_filter
         values = settings.segment_values
         self._matcher = SegmentMatcher(spec, settings.segment_column or "", values)
         self._segment_indexes = {self._matcher.compute_key(x): i for i, x in enumerate(values)}
 
-    def read_file(self, file: SourceFile) -> Iterator[IdentifiedRows]:
-        """Yield the labelled rows that did not train the version."""
-        spec, scorer, ambiguous_count, new_count = self._model.feature_spec, self._scorer, 0, 0
+    def store_file(self, file: SourceFile, store: RowStore, checksums: Collection[str]) -> bool:
+        """Add the labelled rows that did not train the version, unless the file is left out.
+
+        `checksums` are those of all files of the source.
+        """
+        counts = _FileCounts()
+        store.add_file(self._score_rows(file, counts, is_added=False))
+        if self._row_filter.has_frequent_matches(*counts.row_counts):
+            batches = ((batch, labels) for batch, labels, _ in self._read_batches(file))
+            if self._row_filter.is_added_file(file.name, batches, checksums):
+                store.remove_last_file()
+                store.add_file(self._score_rows(file, counts := _FileCounts(), is_added=True))
+        hashes = counts.fraud_hashes
+        if (
+            (known := self._reference_filter)
+            and hashes
+            and has_reference_rows(known, np.vstack(hashes))
+        ):
+            store.remove_last_file()
+            self.shared_file_count += 1
+            return False
+        self.row_counts += counts.row_counts
+        return True
+
+    def _read_batches(self, file: SourceFile) -> Iterator[tuple[Batch, Mask, Collection[str]]]:
+        """Yield the labelled rows, their labels, and the file's readable columns."""
+        spec = self._model.feature_spec
         with report_read_errors(file.name):
             table = open_table(file, self._selection.columns, self._csv)
             label_reader = LabelReader(self._model.label, spec.labels)
             readable = exclude_columns(table.list_column_keys(), self._selection.withheld_columns)
-            lacks_columns = bool(exclude_columns(self._compared_columns, readable))
             for batch in table.read_batches(self._selection):
                 if self._is_cancelled():
                     raise CancelledError
                 batch, labels = label_reader.select_rows(batch)
-                if not len(batch):
-                    continue
-                check_ranges(batch, spec.ranges)
-                inputs, ids = scorer.encoder.encode_batch(batch), np.zeros(len(batch), np.uint64)
-                if spec.id_column:
-                    ids = hash_sampled_ids(batch, spec.id_column, bool(spec.expands_float_ids))
-                has_noted_id, is_ambiguous = self._row_filter.mark_rows(
-                    batch, ids, inputs, lacks_columns
-                )
-                scores, is_new = scorer.compute_scores(inputs), ~(has_noted_id | is_ambiguous)
-                ambiguous_count += int(is_ambiguous.sum())
-                new_count += int(is_new.sum())
+                if len(batch):
+                    check_ranges(batch, spec.ranges)
+                    yield batch, labels, readable
+            label_reader.check_spellings()
+
+    def _score_rows(
+        self, file: SourceFile, counts: _FileCounts, is_added: bool
+    ) -> Iterator[IdentifiedRows]:
+        with report_read_errors(file.name):
+            for batch, labels, columns in self._read_batches(file):
+                inputs = self._scorer.encoder.encode_batch(batch)
+                has_noted_id, is_ambiguous, ids = self._row_filter.mark_rows(batch, columns, inputs)
+                is_ambiguous &= not is_added
+                is_new = ~(has_noted_id | is_ambiguous)
+                counts.row_counts += is_ambiguous.sum(), is_new.sum()
+                if self._reference_filter and len(indexes := np.flatnonzero(is_new & labels)):
+                    hashes = hash_fraud_rows(batch.take_rows(indexes), self._model.feature_spec)
+                    counts.fraud_hashes.append(hashes)
+                scores = self._scorer.compute_scores(inputs)
                 rows = labels, scores, self._read_segments(batch), self._read_amounts(batch)
                 yield ScoredRows(*rows).take_rows(is_new), ids[is_new]
-            label_reader.check_spellings()
-        self.ambiguous_row_count += ambiguous_count
-        self.new_row_count += new_count
 
     def _read_segments(self, batch: Batch) -> NDArray[np.intp]:
         if not self._settings.segment_column:

@@ -3,6 +3,7 @@
 Notes under trained/ store these hashes, so they must not change.
 """
 
+from collections.abc import Collection
 from functools import lru_cache
 
 import msgspec
@@ -22,6 +23,8 @@ from fedauc.data.splitting.row_hashes import (
     mix_bits,
 )
 
+PART_COUNT, PART_BITS = 4, 16
+
 
 class RowKey(msgspec.Struct, frozen=True):
     """The normalized names of the columns that identify a row. Only hashes of one key compare."""
@@ -35,12 +38,31 @@ class RowKey(msgspec.Struct, frozen=True):
         return [*filter(None, [self.id_column]), *self.number_columns, *self.text_columns]
 
     def hash_values(self, batch: Batch) -> Hashes:
-        names, totals = map_column_names(batch), np.zeros(len(batch), np.uint64)
-        for column in (*self.number_columns, *self.text_columns):
-            hash_column = _hash_numbers if column in self.number_columns else _hash_texts
-            cells = hash_column(batch, names[column])
-            totals += mix_bits(cells ^ np.uint64(xxh3_64_intdigest(column.encode())))
-        return totals
+        return np.asarray(self.hash_values_and_parts(batch)[0])
+
+    def hash_values_and_parts(self, batch: Batch) -> Hashes:
+        """Return [2, row_count]. The second hash has 16 bits for each part of the columns.
+
+        A column that `batch` lacks adds nothing.
+        """
+        names, parts = map_column_names(batch), np.zeros((PART_COUNT, len(batch)), np.uint64)
+        for column, index in self._list_part_indexes():
+            if column in names:
+                hash_column = _hash_numbers if column in self.number_columns else _hash_texts
+                cells = hash_column(batch, names[column])
+                parts[index] += mix_bits(cells ^ np.uint64(xxh3_64_intdigest(column.encode())))
+        shifts = PART_BITS * np.arange(PART_COUNT, dtype=np.uint64)[:, None]
+        return np.stack([parts.sum(axis=0), (parts % 2**PART_BITS << shifts).sum(axis=0)])
+
+    def compute_part_mask(self, missing_columns: Collection[str]) -> np.uint64:
+        """Return the bits of a part hash that do not depend on `missing_columns`."""
+        indexes = {index for name, index in self._list_part_indexes() if name in missing_columns}
+        return ~np.uint64(sum(2**PART_BITS - 1 << PART_BITS * index for index in indexes))
+
+    def _list_part_indexes(self) -> list[tuple[str, int]]:
+        """Columns with similar names, which an export often drops together, share a part."""
+        columns = sorted([*self.number_columns, *self.text_columns])
+        return [(name, PART_COUNT * index // len(columns)) for index, name in enumerate(columns)]
 
 
 def create_row_key(spec: FeatureSpec) -> RowKey:

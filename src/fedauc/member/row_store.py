@@ -71,6 +71,7 @@ class RowStore:
         self._directory, self._file = directory, _RecordFile(directory, _IDENTIFIED_ROW)
         self._fraud_parts: list[IdentifiedRows] = [(_NO_ROWS, np.empty(0, np.uint64))]
         self._bucket_starts: list[NDArray[np.intp]] = []  # By batch. The last value is its end.
+        self._last_batch_count = 0
 
     def add_file(self, batches: Iterable[IdentifiedRows]) -> None:
         """If `batches` raises an error, none of its rows is added."""
@@ -90,6 +91,12 @@ class RowStore:
             bucket_starts.append(np.cumsum([self._file.append_records(records), *sizes]))
         self._fraud_parts += fraud_parts
         self._bucket_starts += bucket_starts
+        self._last_batch_count = len(bucket_starts)
+
+    def remove_last_file(self) -> None:
+        for parts in self._fraud_parts, self._bucket_starts:
+            del parts[len(parts) - self._last_batch_count :]
+        self._last_batch_count = 0
 
     def merge_ids(self) -> DistinctRows:
         """Of the rows with one ID, keep the last fraud row, or else the last row."""

@@ -5,7 +5,8 @@ for the version's job or an ancestor. The note of the newest such job in which t
 trained must exist and be comparable, or else the member declines.
 
 Rows with IDs are equal if their IDs are. Other rows are equal if their values are, even by chance.
-Chance matches are the frequent rows, so a member declines if leaving them out could bias a result.
+Chance matches are the frequent rows, so leaving out many would bias a result. Then the member
+declines, unless the matches are in files that `added_files` recognizes, whose rows all count.
 A note is named by the version on which the member joined the job, and by the job's ID. It holds
 checksums and 64-bit hashes, and no cell value.
 """
@@ -20,6 +21,7 @@ from weakref import WeakKeyDictionary
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedauc.data.batches.batch import Batch
@@ -34,6 +36,7 @@ from fedauc.data.splitting.row_hashes import Hashes, Mask
 from fedauc.data.threads import BATCH_THREAD_COUNT, create_array_executor
 from fedauc.errors import FedaucError, describe_error
 from fedauc.files import sync_path, write_private_file
+from fedauc.member.added_files import FileMatches, NotedFiles, describe_files
 from fedauc.member.row_keys import RowKey, create_row_key, hash_sampled_ids
 
 logger = logging.getLogger(__name__)
@@ -55,11 +58,12 @@ class UnknownRowsError(FedaucError):
 
 
 class RowSet(msgspec.Struct, frozen=True):
-    """Both arrays are uint64, sorted and distinct."""
+    """All arrays are uint64, sorted and distinct."""
 
     key: RowKey
     id_hashes: bytes
     value_hashes: bytes
+    part_hashes: bytes = b""  # Only without an `id_column`. See `RowKey.hash_values_and_parts`.
 
 
 class TrainedRows(msgspec.Struct, frozen=True):
@@ -73,6 +77,7 @@ class TrainedRows(msgspec.Struct, frozen=True):
     # chance that a new row equals a noted one. In format 1, it is the larger share of both classes.
     copied_share: float = 0.0
     format_version: int = FORMAT_VERSION
+    noted_files: NotedFiles | None = None  # Only if rows often match by chance.
 
     def merge_rows(self, other: "TrainedRows") -> "TrainedRows":
         row_sets = {item.key: item for item in self.row_sets}
@@ -82,10 +87,16 @@ class TrainedRows(msgspec.Struct, frozen=True):
                 item.key,
                 _merge_hashes([known.id_hashes, item.id_hashes]),
                 _merge_hashes([known.value_hashes, item.value_hashes]),
+                _merge_hashes([known.part_hashes, item.part_hashes]),
             )
         row_hashes = _merge_hashes([self.row_hashes, other.row_hashes])
         share = max(self.copied_share, other.copied_share)
-        return TrainedRows(self.files | other.files, list(row_sets.values()), row_hashes, share)
+        noted = self.noted_files or other.noted_files
+        if self.noted_files and other.noted_files:
+            digests = self.noted_files.digests | other.noted_files.digests
+            noted = replace(self.noted_files, digests=digests)
+        files = self.files | other.files
+        return TrainedRows(files, list(row_sets.values()), row_hashes, share, noted_files=noted)
 
 
 class TrainedRowFilter:
@@ -95,62 +106,80 @@ class TrainedRowFilter:
         """`rows` includes `required`, which is the note that the invariant requires."""
         self.files = rows.files
         self.columns = [name for item in rows.row_sets for name in item.key.list_columns()]
-        self._required_keys = [item.key for item in required.row_sets]
-        # Without one of these, a row that has no ID cannot be compared with `required`.
-        self.compared_columns = [name for key in self._required_keys for name in key.list_columns()]
-        # Without one of these, no row can.
-        self.required_columns = [
-            name
-            for key in self._required_keys
-            for name in ([key.id_column] if key.id_column else key.list_columns())
-        ]
         self._spec, self._key, self._rows = spec, create_row_key(spec), rows
+        self._required, self._required_keys = required, [item.key for item in required.row_sets]
+        # Without one of these, no row can be compared with `required`.
+        self.required_columns = [key.id_column for key in self._required_keys if key.id_column]
         self._lacks_value_hashes = bool(spec.id_column and required.row_hashes)
+        self._copied_share = rows.copied_share
+        self._masked_parts: dict[tuple[RowKey, int], bytes] = {}  # By mask.
 
     def mark_rows(
-        self, batch: Batch, id_hashes: Hashes, inputs: NDArray[np.float32], lacks_columns: bool
-    ) -> tuple[Mask, Mask]:
-        """Return the rows that have a noted ID, and the others that no ID shows to be untrained.
+        self, batch: Batch, file_columns: Collection[str], inputs: NDArray[np.float32]
+    ) -> tuple[Mask, Mask, Hashes]:
+        """Return the rows that have a noted ID, the others that may have trained, and the IDs.
 
-        `id_hashes` and `inputs` are those of the version's spec. `lacks_columns` is set if the file
-        lacks one of `compared_columns` that the spec does not have either.
+        `inputs` and the IDs are those of the version's spec. `file_columns` are the normalized
+        names of the columns that the batch's file has.
         """
         has_noted_id, is_ambiguous = np.zeros((2, len(batch)), np.bool_)
+        own_columns = {*file_columns, *self._key.number_columns, *self._key.text_columns}
 
         @cache
         def get_ids(column: str | None, expands_floats: bool) -> Hashes:
-            if (column, expands_floats) == (self._key.id_column, self._key.expands_float_ids):
-                return id_hashes
-            if column is None:
-                return np.zeros_like(id_hashes)
+            if column is None or column not in file_columns:
+                return np.zeros(len(batch), np.uint64)
             return hash_sampled_ids(batch, column, expands_floats)
 
         for item in self._rows.row_sets:
-            ids = get_ids(item.key.id_column, item.key.expands_float_ids)
+            ids = get_ids((key := item.key).id_column, key.expands_float_ids)
             has_id = ids != MISSING_ID_HASH
             has_noted_id |= has_id & _match_hashes(item.id_hashes, ids)
-            if lacks_columns and item.key in self._required_keys:
-                is_ambiguous |= ~has_id
+            missing_columns = {*key.number_columns, *key.text_columns} - own_columns
+            if missing_columns and key in self._required_keys:
+                is_ambiguous |= ~has_id & self._match_parts(item, batch, missing_columns)
             elif len(rows := np.flatnonzero(~has_id)):
-                hashes = item.key.hash_values(batch.take_rows(rows) if has_id.any() else batch)
+                hashes = key.hash_values(batch.take_rows(rows) if has_id.any() else batch)
                 is_ambiguous[rows] |= _match_hashes(item.value_hashes, hashes)
+        id_hashes = get_ids(self._key.id_column, self._key.expands_float_ids)
         if (known := self._rows.row_hashes) and self._spec.id_column:
             has_noted_id |= _match_hashes(known, get_ids(self._key.id_column, False))
             is_ambiguous |= (id_hashes == MISSING_ID_HASH) & self._lacks_value_hashes
         elif known:
             hashes = hash_inputs(np.ascontiguousarray(inputs), self._spec)
             is_ambiguous |= _match_hashes(known, hashes)
-        return has_noted_id, is_ambiguous & ~has_noted_id
+        return has_noted_id, is_ambiguous & ~has_noted_id, id_hashes
 
-    def check_chance_matches(self, ambiguous_row_count: int, new_row_count: int) -> None:
-        """Raise if over `MAX_CHANCE_SHARE` of the new rows may have been left out by chance."""
+    def has_frequent_matches(self, ambiguous_row_count: int, new_row_count: int) -> bool:
+        """Whether over `MAX_CHANCE_SHARE` of the new rows may match by chance."""
         share = ambiguous_row_count / max(ambiguous_row_count + new_row_count, 1)
-        if min(share, self._rows.copied_share) > MAX_CHANCE_SHARE:
-            raise UnknownRowsError(
-                "this member's rows cannot be told apart without id_column: "
-                f"{share:.0%} of its new files' rows equal a trained row, and equal rows are "
-                "frequent, so the others would give biased figures; train a version with id_column"
-            )
+        return min(share, self._copied_share) > MAX_CHANCE_SHARE
+
+    def is_added_file(
+        self, name: str, batches: Iterable[tuple[Batch, Mask]], checksums: Collection[str]
+    ) -> bool:
+        """Whether chance explains all matches of a file. `checksums` are those of all files."""
+        noted, all_noted = self._required.noted_files, self._rows.noted_files
+        if not (noted and all_noted) or self._required.files.isdisjoint(checksums):
+            return False
+        if self._required_keys != [self._key]:
+            return False
+        matches, (row_set,) = FileMatches(), self._required.row_sets
+        for batch, labels in batches:
+            hashes = row_set.key.hash_values(batch)
+            matches.add_rows(labels, hashes, _match_hashes(row_set.value_hashes, hashes))
+        return replace(noted, digests=all_noted.digests).is_added_file(name, matches)
+
+    def _match_parts(self, item: RowSet, batch: Batch, missing_columns: set[str]) -> Mask:
+        """Compare the remaining columns, in which more rows are equal by chance."""
+        if not item.part_hashes:
+            return np.ones(len(batch), np.bool_)
+        mask = item.key.compute_part_mask(missing_columns)
+        if (known := self._masked_parts.get((item.key, int(mask)))) is None:
+            hashes = np.frombuffer(item.part_hashes, np.uint64) & mask
+            known = self._masked_parts[item.key, int(mask)] = _merge_hashes([hashes])
+            self._copied_share = max(self._copied_share, _compute_copied_share([hashes]))
+        return _match_hashes(known, item.key.hash_values_and_parts(batch)[1] & mask)
 
 
 def describe_trained_rows(partitions: Sequence[Partition], spec: FeatureSpec) -> TrainedRows:
@@ -159,11 +188,15 @@ def describe_trained_rows(partitions: Sequence[Partition], spec: FeatureSpec) ->
     hash_partitions(partitions, key)
     # A row without an ID has a random priority, which matches nothing.
     ids = [convert_to_hashes(item.priorities % 1) for item in partitions if spec.id_column]
-    values = (_value_hashes[item][1] for item in partitions)
-    row_set = RowSet(key, _merge_hashes(ids), _merge_hashes(values))
+    hashes = {item: _value_hashes[item][1] for item in partitions}
+    values, parts = (_merge_hashes(x[i:][:1] for x in hashes.values()) for i in range(2))
     files = {item.checksum: item for item in partitions}
-    share = _compute_copied_share(files.values())
-    return TrainedRows(set(files), [row_set], copied_share=share)
+    share = _compute_copied_share(hashes[x][0, x.sample_sizes[0] :] for x in files.values())
+    noted_files = None
+    if not spec.id_column and share > MAX_CHANCE_SHARE:
+        noted_files = describe_files(files.values(), [hashes[x][0] for x in files.values()])
+    row_sets = [RowSet(key, _merge_hashes(ids), values, parts)]
+    return TrainedRows(set(files), row_sets, copied_share=share, noted_files=noted_files)
 
 
 def hash_partitions(partitions: Iterable[Partition], key: RowKey) -> None:
@@ -176,15 +209,14 @@ def hash_partitions(partitions: Iterable[Partition], key: RowKey) -> None:
         for start in range(0, len(item.sample), size)
     )
     with create_array_executor() as executor:
-        tasks = submit_ahead(executor, key.hash_values, batches, BATCH_THREAD_COUNT)
-        hashes = np.concatenate([np.empty(0, np.uint64), *(task.result() for _, task in tasks)])
-    for item in unhashed:
-        _value_hashes[item] = key, hashes[: len(item.sample)].copy()
-        hashes = hashes[len(item.sample) :]
+        tasks = submit_ahead(executor, key.hash_values_and_parts, batches, BATCH_THREAD_COUNT)
+        hashes = np.hstack([np.empty((2, 0), np.uint64), *(task.result() for _, task in tasks)])
+    for item in unhashed:  # Rows with IDs need no part hashes.
+        _value_hashes[item] = key, hashes[: 1 if key.id_column else 2, : len(item.sample)].copy()
+        hashes = hashes[:, len(item.sample) :]
 
 
-def _compute_copied_share(partitions: Iterable[Partition]) -> float:
-    parts = (_value_hashes[item][1][item.sample_sizes[0] :] for item in partitions)
+def _compute_copied_share(parts: Iterable[Hashes]) -> float:
     counts = np.unique_counts(np.concatenate([np.empty(0, np.uint64), *parts])).counts
     return float(counts[counts > 1].sum() / max(counts.sum(), 1))
 
@@ -192,8 +224,8 @@ def _compute_copied_share(partitions: Iterable[Partition]) -> float:
 class TrainedRowNotes:
     """A note stays in memory until it is synced to disk. Every method may run in a thread."""
 
-    def __init__(self, state_directory: Path) -> None:
-        self._directory = state_directory / TRAINED_DIRECTORY
+    def __init__(self, state_directory: str | Path) -> None:
+        self._directory = Path(state_directory, TRAINED_DIRECTORY)
         self._unsaved: dict[str, TrainedRows] = {}  # By file name.
         self._lock = threading.Lock()
 
@@ -237,8 +269,7 @@ class TrainedRowNotes:
         """
         rows = required = TrainedRows(set())
         with self._lock:
-            names = {path.name for path in self._directory.glob(_NAME_PATTERN)} | {*self._unsaved}
-            ids_by_name = {name: int(name[11:]) for name in names if name[11:].isdecimal()}
+            ids_by_name = self._list_job_ids()
             _require_note(version, required_job_id, ids_by_name.values())
             for name, job_id in ids_by_name.items():
                 if job_id in job_ids:
@@ -251,6 +282,31 @@ class TrainedRowNotes:
             if not (has_ids and spec.id_column):  # Only the version's own job had `spec`.
                 _require_note(version, required_job_id, ())
         return TrainedRowFilter(spec, rows, required)
+
+    def load_earlier_rows(self, spec: FeatureSpec, version: int) -> TrainedRowFilter | None:
+        """Cover each job that began before `version`, whose ancestors the caller does not know.
+
+        A note in which many rows would match by chance is skipped. Return None if none remains.
+        """
+        rows: TrainedRows | None = None
+        with self._lock:
+            ids_by_name = self._list_job_ids()
+            job_ids = {job_id for name, job_id in ids_by_name.items() if int(name[:10]) < version}
+            for name in (name for name, job_id in ids_by_name.items() if job_id in job_ids):
+                note = self._read_note(name)
+                has_ids = spec.id_column and all(item.key.id_column for item in note.row_sets)
+                if note.copied_share > MAX_CHANCE_SHARE:
+                    if not has_ids:
+                        continue
+                    sets = [replace(item, value_hashes=b"") for item in note.row_sets]
+                    note = replace(note, row_sets=sets)
+                rows = rows.merge_rows(note) if rows else note
+        return TrainedRowFilter(spec, rows, TrainedRows(set())) if rows else None
+
+    def _list_job_ids(self) -> dict[str, int]:
+        """Return them by the names of the notes."""
+        names = {path.name for path in self._directory.glob(_NAME_PATTERN)} | {*self._unsaved}
+        return {name: int(name[11:]) for name in names if name[11:].isdecimal()}
 
     def _read_note(self, name: str) -> TrainedRows:
         path, unsaved = self._directory / name, self._unsaved.get(name)

@@ -149,6 +149,23 @@ def test_difference_of_one_member_is_not_opened(cluster, first_day):
         evaluate(cluster.client)
 
 
+def test_one_exchanged_row_is_not_opened(cluster, first_day):
+    evaluate(cluster.client)
+    source, tables = next(iter(cluster.new_days.items()))
+    index, others = np.argmax(tables[0]["label"]), tables[1].filter(pc.field("label") == 1)
+    parts = [tables[0][:index], tables[0][index + 1 :], others[:1]]
+    pq.write_table(pa.concat_tables(parts), source / "day_1.parquet")
+    with pytest.raises(JobError, match="fraud rows differ from those of earlier evaluations"):
+        evaluate(cluster.client)
+
+
+def test_file_of_the_held_out_table_is_left_out(cluster, first_day):
+    shutil.copy(cluster.holdout, next(iter(cluster.new_days)) / "day_2.parquet")
+    result = evaluate(cluster.client)
+    assert result.fraud_row_count + result.legitimate_row_count == len(first_day)
+    assert result.members[0].detail.endswith("rows of the held-out table: 1")
+
+
 def test_unreadable_file_is_left_out(cluster, first_day):
     (next(iter(cluster.new_days)) / "day_2.parquet").write_bytes(b"PAR1")
     result = evaluate(cluster.client)

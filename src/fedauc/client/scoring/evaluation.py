@@ -1,5 +1,6 @@
 """Measures models on all rows of a table, and on those that their split rules never train on.
 
+Given a member's notes, the second result also omits the rows that this member has trained on.
 No table is refused for its history, and nothing is inferred about it.
 """
 
@@ -24,6 +25,7 @@ from fedauc.algorithms.comparison import (
 from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.scoring.evaluated_columns import EvaluatedColumns, Numbers
+from fedauc.client.scoring.member_notes import MemberNotes
 from fedauc.client.scoring.prediction_input import PredictionInput
 from fedauc.client.scoring.scorer import Scorer
 from fedauc.data.batches.batch import Batch
@@ -69,11 +71,12 @@ class Evaluation(msgspec.Struct, frozen=True):
     # Both are None unless the table has both classes.
     auc: Estimate | None
     metrics: Metrics | None
-    excluded_row_count: int = 0  # The rows that a model's split rule selects for training.
+    excluded_row_count: int = 0  # The rows that a split rule selects, or the member trained on.
     note: str = ""  # What the selection of untrained rows assumes, or why there is none.
     all_rows: "Evaluation | None" = None
     segments: "dict[str, Evaluation]" = {}  # By the text of column `by`, from the largest.
     merged_row_count: int = 0  # The table's rows that another row of the same ID has replaced.
+    member_row_count: int = 0  # Of the excluded rows, those that the member's notes have.
 
 
 class Comparison(msgspec.Struct, frozen=True):
@@ -97,15 +100,17 @@ def evaluate_model(
     by: str | None = None,
     weight_column: str | None = None,
     may_fork: bool = False,
+    notes: MemberNotes | None = None,
 ) -> Evaluation:
     """`label` defaults to the model's label column. `all_rows` returns only that result.
 
     `by` adds a result for each value of that column, and `weight_column` a weighted recall.
-    `Predictor` explains `may_fork`.
+    `Predictor` explains `may_fork`. `notes` is the `TrainedRowNotes` of a member's directory.
     """
     label, columns = label or model.label, EvaluatedColumns(model.feature_spec, by, weight_column)
     scorer = Scorer(model, allowed_modules, may_fork)
-    rows = _score_rows(model, scorer, table, csv, label, model.feature_spec.labels, columns)
+    notes = None if all_rows else notes
+    rows = _score_rows(model, scorer, table, csv, label, model.feature_spec.labels, columns, notes)
     (rows,) = _merge_ids([rows], columns)
     is_untrained, note = (None, "") if all_rows else _select_untrained_rows([rows])
     complete = _evaluate_segments(rows, np.ones_like(rows.labels), columns)
@@ -124,6 +129,7 @@ def compare_models(
     all_rows: bool = False,
     csv: CsvSettings = UNDECLARED,
     may_fork: bool = False,
+    notes: MemberNotes | None = None,
 ) -> Comparison:
     """One model may be `"column:NAME"`: scores in the table, which are higher for fraud.
 
@@ -146,11 +152,13 @@ def compare_models(
     # A `Dataset` keeps its list of files, and raises an error if one of them changes.
     features = exclude_columns((x for model in models for x in model.feature_spec.column_names), ())
     source = table if isinstance(table, pa.Table) else Dataset(table, features, csv)
+    notes = None if all_rows else notes
     results = [
-        _score_rows(model, scorer, source, csv, label, newer_spec.labels, columns)
+        _score_rows(model, scorer, source, csv, label, newer_spec.labels, columns, notes)
         for model, scorer in zip(models, scorers, strict=True)
     ]
-    results = _merge_ids(results, columns)
+    is_noted = np.any([rows.is_noted for rows in results], axis=0)
+    results = _merge_ids([rows._replace(is_noted=is_noted) for rows in results], columns)
     first_rows, second_rows = (
         results[0]._replace(model=None, scores=columns.get_scores())
         if isinstance(item, str)
@@ -166,6 +174,8 @@ def compare_models(
     is_untrained, note = (None, "") if all_rows else _select_untrained_rows(results)
     if is_untrained is not None and len(np.unique(labels[is_untrained])) < 2:
         is_untrained, note = None, "the split rules select all rows of a class"
+        if is_noted.any():
+            note += ", or this member has trained on them"
     if is_untrained is None:
         return _compare_rows(first_rows, second_rows, np.ones_like(labels), note)
     complete = _compare_rows(first_rows, second_rows, np.ones_like(labels), "")
@@ -180,6 +190,7 @@ class _ScoredRows(NamedTuple):
     hashes: dict[SplitRule, Hashes]
     weights: Numbers | None
     id_hashes: Hashes | None  # None if the model or the table has no `id_column`.
+    is_noted: Mask  # By a member that trained on the row.
     merged_row_count: int = 0
 
     @property
@@ -194,6 +205,7 @@ class _ScoredRows(NamedTuple):
             hashes={rule: hashes[rows] for rule, hashes in self.hashes.items()},
             weights=None if self.weights is None else self.weights[rows],
             id_hashes=None,
+            is_noted=self.is_noted[rows],
             merged_row_count=0,
         )
 
@@ -214,11 +226,16 @@ def _score_rows(
     label: str,
     label_values: LabelValues,
     other_columns: EvaluatedColumns,
+    notes: MemberNotes | None,
 ) -> _ScoredRows:
     spec = model.feature_spec
+    noted_rows = notes.load_earlier_rows(spec, model.version) if notes else None
     hashes = {rule: [np.empty(0, np.uint64)] for rule in (spec.split.rules if spec.split else ())}
     columns = [name for rule in hashes for name in rule.list_columns()]
     columns += exclude_columns(filter(None, [spec.id_column]), columns)
+    columns += exclude_columns(
+        noted_rows.columns if noted_rows else (), columns + spec.column_names
+    )
     names = other_columns.list_names()
     optional_columns = exclude_columns(columns, names)
     source = PredictionInput(table, spec, [label], columns + names, optional_columns, csv)
@@ -231,8 +248,13 @@ def _score_rows(
         except DataError:  # The type cannot hold a key, so these rows count as trained.
             return np.full(len(batch), UNUSED_ROW_HASH, np.uint64)
 
-    def process_batch(batch: Batch) -> tuple[NDArray[np.float32], list[Hashes]]:
-        return scorer.score_batch(batch), [hash_batch(batch, rule) for rule in hashes]
+    def process_batch(batch: Batch) -> tuple[NDArray[np.float32], list[Hashes], Mask]:
+        inputs, is_noted = scorer.encoder.encode_batch(batch), np.zeros(len(batch), np.bool_)
+        if noted_rows:
+            is_noted = np.logical_or(
+                *noted_rows.mark_rows(batch, map_column_names(batch), inputs)[:2]
+            )
+        return scorer.compute_scores(inputs), [hash_batch(batch, rule) for rule in hashes], is_noted
 
     def hash_batch_ids(batch: Batch, column: str) -> Hashes:
         try:
@@ -244,9 +266,12 @@ def _score_rows(
     has_ids = spec.id_column and not exclude_columns([spec.id_column], source.column_names)
     label_reader, id_hashes = LabelReader(label, label_values), [np.empty(0, np.uint64)]
     scores, labels = [np.empty(0, np.float32)], [np.empty(0, np.bool_)]
-    for batch, (batch_scores, batch_hashes) in scorer.map_batches(source, process_batch):
+    noted_masks = [np.empty(0, np.bool_)]
+    for batch, (batch_scores, batch_hashes, is_noted) in scorer.map_batches(source, process_batch):
         labelled_batch, batch_labels = label_reader.select_rows(batch)
-        scores.append(batch_scores[batch.row_numbers.searchsorted(labelled_batch.row_numbers)])
+        indexes = batch.row_numbers.searchsorted(labelled_batch.row_numbers)
+        scores.append(batch_scores[indexes])
+        noted_masks.append(is_noted[indexes])
         labels.append(batch_labels)
         other_columns.add_batch(labelled_batch, batch_labels)
         if spec.id_column and has_ids:
@@ -264,6 +289,7 @@ def _score_rows(
         {rule: np.concatenate(parts) for rule, parts in hashes.items()},
         other_columns.get_weights(),
         np.concatenate(id_hashes) if has_ids else None,
+        np.concatenate(noted_masks),
     )
 
 
@@ -279,14 +305,14 @@ def _merge_ids(results: list[_ScoredRows], columns: EvaluatedColumns) -> list[_S
 
 
 def _select_untrained_rows(results: list[_ScoredRows]) -> tuple[Mask | None, str]:
-    """Return the rows that no model's rule selects, if they are known, and `Evaluation.note`."""
-    is_untrained, note = np.ones_like(results[0].labels), ""
+    """Return the rows that no rule selects and no note has, if known, and `Evaluation.note`."""
+    is_untrained, note = ~(is_noted := results[0].is_noted), ""
     for rows in results:
         assert rows.model is not None
         try:
             split = get_stored_split(rows.model.feature_spec, rows.column_names)
         except RowIdentityError as error:
-            return None, f"version {rows.model.version} {error}"
+            return ~is_noted if is_noted.any() else None, f"version {rows.model.version} {error}"
         is_untrained &= ~mark_trained_rows(split, rows.hashes.__getitem__, rows.labels)
         if not all(rule.id_column or rule.split_column for rule in split.list_selecting_rules()):
             note = UNCHANGED_VALUES_NOTE
@@ -346,4 +372,5 @@ def _evaluate_rows(scored: _ScoredRows, is_kept: Mask, group_ids: Hashes | None)
         compute_metrics(*scores) if has_both_classes else None,
         int(np.count_nonzero(~is_kept)),
         merged_row_count=scored.merged_row_count,
+        member_row_count=int(np.count_nonzero(scored.is_noted & ~is_kept)),
     )

@@ -7,6 +7,7 @@ without it.
 import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -20,15 +21,18 @@ from fedauc.evaluation.figures import (
     compute_drift,
     compute_figures,
     describe_excess,
+    describe_influence,
     describe_margin,
 )
 from fedauc.evaluation.layout import CountVectors, EvaluationTask, Layout
-from fedauc.evaluation.refinement import MAX_REFINEMENT_COUNT, refine_layout
+from fedauc.evaluation.refinement import refine_layout
 from fedauc.evaluation.result import EvaluationResult, MemberCounts
+from fedauc.evaluation.sketches import screen_histograms
 from fedauc.evaluation.validity import (
     MAX_TOTAL_ROWS,
     UNIT_NORMS,
     CountPlan,
+    CountScreening,
     create_vectors,
     plan_counts,
 )
@@ -56,7 +60,9 @@ from fedauc.training.contract.interface import OpenedSum, TrainingError
 
 READ_RETRY_SECONDS = 0.5
 NO_ROWS_DETAIL = "has no row that did not train this version, or fewer than its min_class_rows"
-MAX_DETAIL_FINDING_COUNT = 2  # An honest member has no more.
+INVALID_DETAIL = "a class was left out, because it or another member of its group was refused"
+EXCESSIVE_DETAIL = "its group's scores would change the AUC by more than the group's enrolled share"
+MAX_DETAIL_FINDING_COUNT = 3  # An honest member has no more.
 
 
 class Refinement(NamedTuple):
@@ -94,7 +100,8 @@ class CountSum(MaskedSum):
         """The result has no aggregate, because `open_counts` returns the sum."""
         self._own_share = add_partial_sums(partial_sums).get_gradients()
         summaries, _ = self.aggregator.summarize_updates()
-        opened = OpenedSum(self._codec.create_empty_aggregate(0), summaries, b"")
+        reply = self.screening.reply if self.screening else b""
+        opened = OpenedSum(self._codec.create_empty_aggregate(0), summaries, reply)
         return opened, self.describe_masking(has_wrapped=False)
 
     def open_counts(self, openings: Openings) -> Steps[tuple[CountVectors, CountVectors]]:
@@ -143,10 +150,12 @@ class EvaluationLeader(EpochLeader):
         super().__init__(environment, state, reader, epochs, stage_updates=lambda _: None)
         self._propose_record, self._start_refinement = propose_record, start_refinement
         task = msgspec.msgpack.decode(self._job.snapshot.broadcast, type=EvaluationTask)
+        self._first_layout = task.layout
         self._layout = refinement.layout if refinement else task.layout
         self._refinement, self._reader, self._get_report = refinement, reader, get_report
         model, finished = decode_stored_model(task.model), state.list_finished_evaluations()
         self._weights_digest = xxh3_128_hexdigest(model.weights + model.ensemble)
+        self._metrics = model.metrics
         self._history = OpeningHistory(self._layout.settings, model.feature_spec)
         self._previous = reader.read_evaluation(finished[-1]) if finished else None
         self.participation.open_round(is_waiting_round=True, previous_findings=[])
@@ -174,7 +183,7 @@ class EvaluationLeader(EpochLeader):
             self._propose_record(refinement.coarse_record)
             return
         number = refinement.number + 1 if refinement else 1
-        if number <= MAX_REFINEMENT_COUNT and (layout := refine_layout(self._layout, sums)):
+        if layout := refine_layout(self._layout, sums, self._first_layout, number):
             self._start_refinement(Refinement(layout, record, number))
         else:
             self._propose_record(record)
@@ -184,10 +193,10 @@ class EvaluationLeader(EpochLeader):
             is_same = job.evaluation and job.evaluation.weights_digest == self._weights_digest
             if is_same or job.evaluated_version == self._layout.settings.version:
                 record = yield from self._read_record(job.last_index)
-                self._history.add_result(record.result, record.amount_row_counts)
+                self._history.add_result(record.result, record.amount_row_counts, record.sketches)
         if self._refinement:
             record = self._refinement.coarse_record
-            self._history.add_result(record.result, record.amount_row_counts)
+            self._history.add_result(record.result, record.amount_row_counts, record.sketches)
 
     def _read_record(self, index: int) -> Steps[EvaluationCommitted]:
         """Let the event loop run first. An error would end the generator, so wait for a repair."""
@@ -202,22 +211,48 @@ class EvaluationLeader(EpochLeader):
     def _run_round(self) -> Steps[tuple[EvaluationCommitted, CountVectors]]:
         environment, layout, plan = self._environment, self._layout, self._job.plan
         generator = create_secret_generator(environment)
-        vectors = yield from run_task(environment, lambda: create_vectors(layout, generator))
+        draw_vectors = partial(create_vectors, layout, self._metrics, generator)
+        vectors = yield from run_task(environment, draw_vectors)
         while self._epochs.helper_id is None:
             yield math.inf
         limits = len(plan.row_ceilings), plan.settings.min_sum_rows
         self._sum = CountSum(self._epochs, self._state.version, layout, vectors, *limits)
         request = SumRequest(vectors, UNIT_NORMS, self._plan_sum)
-        _, updates, masking = yield from self._round.run(request, self._sum, generator)
+        opened, updates, masking = yield from self._round.run(request, self._sum, generator)
         is_counted = np.frombuffer(masking.levels, np.uint8).reshape(-1, 2) > 0
-        members = self._list_members(updates, self._planned.row_counts * is_counted)
+        screening = msgspec.msgpack.decode(opened.screening_reply, type=CountScreening)
+        names = [self._names[updates[index].member_index] for index in screening.excessive_indexes]
+        members = [
+            msgspec.structs.replace(item, detail=EXCESSIVE_DETAIL) if item.name in names else item
+            for item in self._list_members(updates, self._planned.row_counts * is_counted)
+        ]
         self._require_rows(members)
         self._require_difference(members)  # The screener may have left out some.
         openings = self._history.list_openings({item.name: item.row_counts for item in members})
         sums, is_opened = yield from self._sum.open_counts(openings)
-        result, leader_id = self._create_result(members, sums, is_opened), environment.replica_id
+        sketches = yield from self._withhold_similar_histograms(sums)
+        warning = describe_influence(names, screening.auc_change)
+        result = self._create_result(members, sums, is_opened, warning)
         counts = (sums.amount_row_counts[0] * is_opened.amounts[0, :, 0]).tolist()
-        return EvaluationCommitted(result.job_id, leader_id, updates, masking, result, counts), sums
+        fields = result.job_id, environment.replica_id, updates, masking, result, counts, sketches
+        return EvaluationCommitted(*fields), sums
+
+    def _withhold_similar_histograms(self, sums: CountVectors) -> Steps[bytes]:
+        """Set their counts to 0, and return the sketches of the others."""
+        min_count = self._job.plan.settings.min_sum_rows
+        arguments = self._first_layout, self._layout, sums, self._history.sketches, min_count
+        is_withheld, sketches = yield from run_task(
+            self._environment, lambda: screen_histograms(*arguments)
+        )
+        if is_withheld[:, 0].any():
+            raise TrainingError(
+                f"the members' {CLASS_NAMES[is_withheld[:, 0].argmax()]} rows differ from those of "
+                f"earlier evaluations of these weights by under min_sum_rows={min_count} rows, "
+                "which a difference of the results could reveal; evaluate again once more members "
+                "have new rows"
+            )
+        sums.segments[is_withheld[:, 1:]] = 0
+        return sketches
 
     def _plan_sum(
         self,
@@ -300,12 +335,12 @@ class EvaluationLeader(EpochLeader):
         return list(members.values())
 
     def _create_result(
-        self, members: list[MemberCounts], sums: CountVectors, is_opened: CountVectors
+        self, members: list[MemberCounts], sums: CountVectors, is_opened: CountVectors, warning: str
     ) -> EvaluationResult:
         layout, job = self._layout, self._job
         figures = add_weighted_recalls(compute_figures(layout, sums.histograms), sums, is_opened)
         has_ceilings = all(pair and max(pair) < MAX_TOTAL_ROWS for pair in job.plan.row_ceilings)
-        margin = describe_margin(members, has_ceilings)
+        margin = describe_margin(members, has_ceilings) + warning
         if has_ceilings:
             ceilings = [job.plan.row_ceilings[job.members[member.name]] for member in members]
             margin += describe_excess(members, np.array(ceilings))
@@ -318,7 +353,7 @@ class EvaluationLeader(EpochLeader):
             settings=layout.settings,
             member_count=sum(any(member.row_counts) for member in members),
             segments={
-                value: compute_figures(layout, sums.segments[:, index])
+                value: compute_figures(layout.segment_layouts[index], sums.segments[:, index])
                 for index, value in enumerate(layout.settings.segment_values)
             },
             drift=compute_drift(self._previous, figures) if self._previous else None,
@@ -336,8 +371,7 @@ def _describe_member(
     if ceilings and (declared[0] > ceilings[0] or declared[1] > ceilings[1]):
         return MemberCounts(name, "excluded", detail="declared more rows than its ceilings")
     if any(count and not kept for count, kept in zip(declared, counted, strict=True)):
-        detail = "a class was left out, because it or its group had invalid counts"
-        return MemberCounts(name, "excluded", counted, detail)
+        return MemberCounts(name, "excluded", counted, INVALID_DETAIL)
     is_limited = ceilings and any(0 < a == b for a, b in zip(declared, ceilings, strict=True))
     detail = "counted a sample of the size of its ceiling" if is_limited else ""
     return MemberCounts(name, "counted", counted, detail)

@@ -229,6 +229,7 @@ class EvaluationCommitted(BaseRecord, frozen=True):
     # For `OpeningHistory`: of the fraud alerts of each threshold, and then of all fraud rows, those
     # that have an amount. It is 0 where the amount stayed closed.
     amount_row_counts: list[int] = []
+    sketches: bytes = b""  # Of the opened histograms. See `evaluation/sketches.py`.
 
 
 class ArchivedVersion(_VersionHeader, frozen=True, kw_only=True):
