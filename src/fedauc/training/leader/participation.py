@@ -57,13 +57,17 @@ class Participation:
 
         A member with neither ceilings nor a declared row may hold any share, so the result is 1.
         """
-        row_counts = self._members["row_counts"].astype(np.float64)
-        if (np.isnan(self._row_ceilings[:, 0]) & ~row_counts.any(axis=1)).any():
+        if (np.isnan(self._row_ceilings[:, 0]) & ~self._members["row_counts"].any(axis=1)).any():
             return 1.0
+        return float(self.compute_missing_shares(usual_rows).max())
+
+    def compute_missing_shares(self, usual_rows: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Return that share for each class, without the members whose rows are unknown."""
+        row_counts = self._members["row_counts"].astype(np.float64)
         depleted_weights = compute_depleted_weights(row_counts, self._row_ceilings, usual_rows)
         totals = np.maximum(self.class_weights, depleted_weights).sum(axis=0)
         missing_rows = totals - self.count_accepted_rows(is_present_only=True)
-        return float((missing_rows / totals.clip(1)).max())
+        return np.asarray(missing_rows / totals.clip(1))
 
     def get_declared_rows(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return the class weights and the row counts, with 0 for a member that never reported."""
