@@ -117,13 +117,13 @@ def run_jobs(directory, seed):
         yield sequence.run_job(), sequence.bank, sequence.uncached
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(9))
 def test_each_job_leaves_out_exactly_its_faulty_partitions(tmp_path, seed):
     for expected_paths, bank, _ in run_jobs(tmp_path, seed):
         assert {os.fsdecode(item.path) for item in bank.checked.job.partitions} == expected_paths
 
 
-@pytest.mark.parametrize("seed", range(9, 13))
+@pytest.mark.parametrize("seed", range(9, 15))
 def test_cache_changes_nothing_that_the_member_sends(tmp_path, seed):
     for _, cached, uncached in run_jobs(tmp_path, seed):
         assert cached.report == uncached.report

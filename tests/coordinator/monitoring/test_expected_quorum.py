@@ -155,7 +155,7 @@ def test_declining_member_causes_one_handover_to_the_replica_with_the_quorum():
     assert cluster.find_leader().replica_id == successor_id
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(40))
 @pytest.mark.parametrize("replica_count", [3, 5])
 def test_elections_end_with_declining_and_silent_members(replica_count, seed):
     random = Random(seed)
