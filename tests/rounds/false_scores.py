@@ -25,6 +25,5 @@ def encode_entries(shares, hostile_count, distance, falsify_scores, generator):
 
 def falsify_histogram(update):
     payload = bytearray(update.payload)
-    payload[-2] ^= 1
-    payload[-1] = (payload[-1] + update.payload[-2] - payload[-2]) % 256
+    payload[-2], payload[-1] = (payload[-2] + 1) % 256, (payload[-1] - 1) % 256
     return replace(update, payload=bytes(payload))

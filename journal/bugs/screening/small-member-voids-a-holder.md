@@ -23,9 +23,20 @@ Leaving out other members in each round could find it, but only if over 32 hones
 **Failed attempt:** while all of the group are suspects, keep a random subset of 32 rows or just over. With 20 members of three fraud rows, only 3 or 4 of about 16 sums lacked the liar.
 The AUC on seeds 51001-51004 went from .796, .882, .881 and .575 to .803, .859, .867 and .817.
 
-**Not fixed: a false histogram voids its group's scores.** Only the group's total is opened, and it is the same whichever member sent the negative count.
+**A false histogram voids its group's scores.** Only the group's total is opened, and it is the same whichever member sent the negative count.
 Opening the members' own histograms would show scores of under 32 rows. Keeping the positive counts is worse than voiding: a member with one row can
 put 100 scores into one bin, against 31 honest ones, and one negative count restores its total. Checking each histogram under its mask needs a proof of
 validity between the two holders, which was not built. Voiding every group cost 0.0005 AUC ([masking.md](../../decisions/masking.md)).
 
-Both are expected failures in `tests/known_issues/test_hostile_members.py`.
+## The voided groups identify the sender
+
+No single round shows who sent the histogram, but the rounds together do. The leader counts each term's voided groups since its last valid one, and forms the groups by that count.
+If the class's small batches have under 96 rows, the highest counts stay closed as far as 32 rows remain. One sender among 15 members is then found by the fourth round, where it voided every
+round before, and so blocked the promotion. In a larger class, the senders come to share few groups.
+
+**Failed attempt.** Opening a histogram with a chance that halves with each void also finds the sender, but lets it return. It voided 5 of 16 rounds. Without the ordering, 60 members with four
+senders kept fewer scores than with no rule at all.
+
+**Tests.** `tests/masking/test_false_histograms.py`. In `test_model_that_only_fits_the_table_is_not_promoted`, one sender no longer hides five rounds' scores, so that case now has eight.
+
+**Cost.** Up to half of such a small class shares no scores for the rest of the job. The sender is not named.

@@ -79,15 +79,16 @@ ROUND_COUNT = 12
 
 
 @pytest.mark.parametrize(
-    ("voided_count", "objection"),
+    ("voided_count", "hostile_count", "objection"),
     [
-        (0, "on the members' rows"),
-        (1, "on the members' rows"),
-        (3, "on the members' rows"),
-        (5, "lack the members' scores"),
+        (0, 1, "on the members' rows"),
+        (1, 1, "on the members' rows"),
+        (3, 1, "on the members' rows"),
+        (5, 1, "on the members' rows"),
+        (5, 8, "lack the members' scores"),  # No group of 32 rows is without them.
     ],
 )
-def test_model_that_only_fits_the_table_is_not_promoted(voided_count, objection):
+def test_model_that_only_fits_the_table_is_not_promoted(voided_count, hostile_count, objection):
     system = System([(4, 200)] * 15)  # All fraud scores are in one group.
     start_job(system, rounds=ROUND_COUNT)
     for round_index in range(ROUND_COUNT):
@@ -95,7 +96,8 @@ def test_model_that_only_fits_the_table_is_not_promoted(voided_count, objection)
             for member in system.members:
                 replace_fraud_scores(member)
         if round_index == ROUND_COUNT - voided_count:
-            system.members[0].change_update = falsify_histogram
+            for member in system.members[:hostile_count]:
+                member.change_update = falsify_histogram
         system.send_updates()
     promotion = system.get_status().job.promotion
     assert not promotion.is_promoted

@@ -29,6 +29,7 @@ from fedauc.training.contract.payload import MAX_DECLARED_ROW_COUNT
 from fedauc.training.contract.rotation import Rotation
 from fedauc.training.holdout.chunks import ClassRows
 from fedauc.training.leader.expected_rows import MIN_ESTIMATED_ROW_SHARE, SumHistory
+from fedauc.training.leader.false_histograms import VoidedScores
 from fedauc.training.leader.participation import Participation
 from fedauc.training.leader.rotation_planner import RotationPlanner, RotationPolicy, RotationState
 from fedauc.training.member.batches import (
@@ -51,6 +52,7 @@ class PlannerState(msgspec.Struct):
     late_members: list[int] = []  # Absent from the newest sum that one member dominated.
     imputing_members: list[int] = []  # See imputation.py.
     rotation: RotationState = msgspec.field(default_factory=RotationState)
+    voided_scores: bytes = b""
 
 
 class SumRules(NamedTuple):
@@ -129,6 +131,7 @@ class SumPlanner(ABC, Generic[Prepared]):
         self._sum_history = SumHistory(plan.settings.sum_noise, state.sum_history)
         self._has_batch_limits = np.array(state.has_batch_limits)
         self._late_members = state.late_members
+        self._voided_scores = VoidedScores(len(plan.row_ceilings), state.voided_scores)
         self.imputation = ImputationPlanner(plan.optional_inputs, step_rows, state.imputing_members)
         self.rotation = RotationPlanner(
             rotation_policy,
@@ -151,6 +154,7 @@ class SumPlanner(ABC, Generic[Prepared]):
             self._late_members,
             self.imputation.member_indexes,
             self.rotation.create_state(),
+            self._voided_scores.encode_state(),
         )
 
     def needs_late_members(self) -> bool:
@@ -218,6 +222,7 @@ class SumPlanner(ABC, Generic[Prepared]):
             is_closed=is_dominated | is_closed,
             weight_factors=factors,
             earlier_terms=summaries.earlier_terms,
+            void_counts=self._voided_scores.counts[member_indexes],
         )
         # A rotated term stands for more rows, so that a later sum of all terms gets enough noise.
         held_row_counts = summaries.row_counts.clip(max=MAX_DECLARED_ROW_COUNT // factors.clip(1))
@@ -294,6 +299,7 @@ class SumPlanner(ABC, Generic[Prepared]):
         suspects = self.participation.record_suspects(
             summaries.member_indexes, decision.multipliers * is_trusted
         )
+        self._voided_scores.record_round(planned.plan, summaries.score_counts)
         # A group's scores are divided at random, so its other terms would get an excluded one's.
         pool_weights = aggregate.coefficients * ~planned.plan.find_mixed_score_groups(levels)
         summaries = subsample_scores(summaries, pool_weights, self._settings.pool_capacity)
