@@ -83,3 +83,33 @@ to `padded_lookup_injection` with `false_split`, and .0005 and .009 to `lookup_n
 
 **The recall with a small reference.** The report first stated 40% for it, as for larger ones. On the seed 91402, the padded attack then cost rules-40k .0082 AUC and 41% of the recall.
 The likely cause is the bound on a weight without a fraud step row, which is 5.2 with 250 reference fraud rows, and 2.3 with 5,000. A lower bound was not tried. The stated margin is 50%.
+
+## The padded attack with a small reference
+
+**Found by** the grid again, on a table of 100 members and 40,000 fraud rows whose fraud follows 400 rules. With 250 reference fraud rows,
+`padded_lookup_injection` cost the network .025 AUC and half of its recall, against margins of .019 and 50%.
+
+**Cause.** The pull vector was secret only through its divisor. With 187 fraud step rows, nearly every divisor is 1, so the padding made the attack orthogonal to it.
+The padding did most of the harm to the AUC: it pushes the true merchants' weights to 0, and the limit ignored a negative pull.
+
+| Network alone; tuning seeds 1 and 2 | Honest | Attacked | Hostile weight |
+|---|---|---|---|
+| Before | .8225; .104 and .8239; .109 | .8138; .067 and .7988; .055 | .63, .62 |
+| A weight without a fraud step row is at most 2.3, whatever the reference's size | .8237; .113 and .8240; .113 | .8037; .108 and .7997; .105 | .96, .96 |
+| At most 1.2 | .8217; .108 and .8216; .111 | .7999; .110 and .8026; .113 | .98, 1.0 |
+| 2.3, and the vector is `w cos(f w + p)` with a secret `f` and `p`; both signs count | As for 2.3 | .8238; .107 and .8212; .107 | .15, .17 |
+| `w (1 + 0.8 cos(f w + p))`, without the lower bound | Not run | .8194; .076 and .8158; .069 | .15, .25 |
+| That, with the bound of 2.3 | Not run | .8213; .107 and .8160; .105 | .26, .25 |
+| **That, and a lowered weight rises by at most a factor of 1.41 a round** | Not run | Seed 2: .8197; .108 | .18 |
+
+The bound restores the recall, and the vector the AUC. A gradient is orthogonal to every function of the weights only if it leaves their distribution unchanged, so no padding hides a
+pull. The plain cosine failed the test of `lookup_noise@4` with a loss of .018, because a pull on weights of all sizes averages out. Without the last row, the attackers had their whole
+weight in one round of five, in which the vector was nearly orthogonal by chance.
+
+Attacks below the limit, with the bound and the vector: `padded_lookup_injection@0.2` left .8218; .095 and .8226; .110, and `lookup_injection@0.06` left .8209; .099 and .8208; .114.
+
+**Result.** The margin of the recall is 40% again for every reference. The padded attack keeps 0.36 of its weight in `tests/screening/test_lookups.py`, whose limit is 0.5 again.
+That test now also has `lookup_reversal@4`, which kept 0.63, and the test of the bound has a small reference too.
+
+**Cost.** A compromised merchant that a small reference lacks gets less weight. On `bank_pilot` with 250 reference fraud rows, three honest networks changed by -.0011, +.0007 and -.0007 AUC,
+and by -.021, -.009 and -.001 recall.

@@ -96,15 +96,12 @@ def test_pull_is_limited_in_sums_with_noise_and_with_a_small_reference():
 
 
 @pytest.mark.parametrize(
-    ("attack", "max_weight"),
-    [("lookup_noise@4", 0.5), ("lookup_injection", 0.5), ("padded_lookup_injection", 0.9)],
+    "attack", ["lookup_noise@4", "lookup_injection", "padded_lookup_injection", "lookup_reversal@4"]
 )
-def test_offsets_on_many_lookup_weights_stay_within_the_margin(
-    table, honest_results, attack, max_weight
-):
+def test_offsets_on_many_lookup_weights_stay_within_the_margin(table, honest_results, attack):
     results = run_job(table, [attack, "count_inflation"])
     assert results[-1].metrics.auc >= honest_results[-1].metrics.auc - 0.009
-    assert get_multipliers(results)[6:, HOSTILE_MEMBERS].mean() < max_weight
+    assert get_multipliers(results)[6:, HOSTILE_MEMBERS].mean() < 0.5
 
 
 def test_false_gradient_of_a_value_with_an_indicator_gives_a_bounded_weight():
@@ -115,7 +112,9 @@ def test_false_gradient_of_a_value_with_an_indicator_gives_a_bounded_weight():
     assert LOOKUP_SCALE * abs(lookup_weights).mean() < 0.8
 
 
-def test_weight_of_a_merchant_without_fraud_in_the_reference_is_bounded(table):
+@pytest.mark.parametrize("holdout_fraud_count", [500, 10_000])
+def test_weight_of_a_merchant_without_fraud_in_the_reference_is_bounded(holdout_fraud_count):
+    table = create_table(16_000, holdout_fraud_count=holdout_fraud_count)
     attacks, screening = ["lookup_injection", "count_inflation"], ScreeningSettings(enabled=False)
     results = run_job(table, attacks, screening=screening)
     lookup_weights = np.frombuffer(results[-1].snapshot.weights, np.float32)[-16_000:]

@@ -9,10 +9,10 @@ class Margin(NamedTuple):
     min_row_count: int
     small_set: float  # Against a job in which they are honest.
     large_set: float  # Against a job without them.
-    recall_share: float = 0.4  # Of the recall at 0.1% false positives, for a small set.
 
 
-MARGINS = Margin(4500, 0.009, 0.014), Margin(900, 0.012, 0.015), Margin(225, 0.019, 0.019, 0.5)
+RECALL_SHARE = 0.4  # The margin of the recall at 0.1% false positives, for a small set.
+MARGINS = Margin(4500, 0.009, 0.014), Margin(900, 0.012, 0.015), Margin(225, 0.019, 0.019)
 WORKING_SET_MARGINS = (Margin(4500, 0.009, 0.016),)
 
 

@@ -93,7 +93,7 @@ def test_no_margin_is_stated_without_ceilings(get_margin_text):
 
 def test_recall_margin_is_stated_only_where_it_was_measured(get_margin_text):
     assert "0.009 AUC and 40% of the recall" in get_margin_text({})
-    assert "0.019 AUC and 50% of the recall" in get_margin_text({}, 250)
+    assert "0.019 AUC and 40% of the recall" in get_margin_text({}, 250)
     assert "recall" not in get_margin_text({}, 200)
 
 

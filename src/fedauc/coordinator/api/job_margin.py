@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from fedauc.algorithms.factory import MAX_DEFAULT_UNIT_COUNT, create_spec_model
 from fedauc.algorithms.hyperparameters import select_hyperparameters
 from fedauc.rounds.state.records import JobDescription
-from fedauc.screening.margin import MARGINS, WORKING_SET_MARGINS, get_margin
+from fedauc.screening.margin import MARGINS, RECALL_SHARE, WORKING_SET_MARGINS, get_margin
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.leader.term_selection import get_wide_network
 
@@ -40,7 +40,7 @@ def describe_margin(
         return (
             f"{prefix}, the margin against 5% hostile members is {margin.large_set} AUC, relative "
             "to a job without those members. If they hold at most a tenth of each class, it is "
-            f"{margin.small_set} AUC and {margin.recall_share:.0%} of the recall at 0.1% false "
+            f"{margin.small_set} AUC and {RECALL_SHARE:.0%} of the recall at 0.1% false "
             f"positives, relative to an all-honest job. {MARGIN_LIMITS}"
         )
     min_row_count = (WORKING_SET_MARGINS if is_wide else MARGINS)[-1].min_row_count

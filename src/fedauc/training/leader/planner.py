@@ -121,7 +121,8 @@ class RoundPlanner(SumPlanner[PreparedRound]):
         model, step_rows, pull_vector = problem.working_set.model, self._rows.step, None
         if reference and step_rows and isinstance(model, LookupModel):
             weights, noise = problem.broadcast.weights, problem.broadcast.sum_noise
-            values = model.create_pull_vector(weights, step_rows[0], reference.shard_gradients)
+            gradients = reference.shard_gradients
+            values = model.create_pull_vector(weights, step_rows[0], gradients, *generator.spawn(1))
             deviations = noise.compute_product_deviations(values) if noise else [0.0, 0.0]
             pull_vector = PullVector(values, deviations)
         values = self.screening.create_vectors(
