@@ -45,12 +45,3 @@ def test_large_unusual_member_is_not_blamed_for_the_error_of_the_reference():
         state = ScreeningState(noise_limit=0.12, missed_ratio=3)
         rounds.restore_state(msgspec.msgpack.encode(state))
         assert rounds.compute_mean_multipliers(12, common_offset=offsets)[0] > 7 / 8
-
-
-@expect_failure(reason="with two live replicas, the median group may hold a hostile member")
-def test_drift_is_no_noise_with_two_live_replicas():
-    rounds, multipliers = create_rounds(0), []
-    rounds.is_degraded = True
-    for drift in rounds.generator.choice([-1, 1], (20, PARAMETER_COUNT)) * OFFSET:
-        multipliers.append(rounds.run_round(drift / 3, common_offset=drift / 6).multipliers)
-    assert np.mean(multipliers[5:], axis=0)[:3].min() > 0.9

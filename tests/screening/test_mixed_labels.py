@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from fedauc.screening.cohort import Cohort
 from tests.screening.synthetic_rounds import (
     MEMBER_COUNT,
     OFFSET,
@@ -33,3 +34,16 @@ def test_member_with_overlapping_classes_and_high_loss_in_both_loses_weight(seed
 @pytest.mark.parametrize(("legitimate_mass", "first_score"), [(1, (0, 0)), (1.8, (1, 0))])
 def test_new_pattern_or_separated_classes_keep_their_weight(seed, legitimate_mass, first_score):
     assert compute_first_weight(seed, legitimate_mass, first_score) > 0.8
+
+
+def test_overlapping_classes_are_no_evidence_in_the_first_round(monkeypatch):
+    """Random initial weights can give an honest member such scores and masses."""
+    masks, find_mixed_labels = [], Cohort.find_mixed_labels
+
+    def record_mask(cohort, multipliers):
+        masks.append(find_mixed_labels(cohort, multipliers))
+        return masks[-1]
+
+    monkeypatch.setattr(Cohort, "find_mixed_labels", record_mask)
+    compute_first_weight(0, 1.8, (0, 0))
+    assert [mask[0] for mask in masks[:2]] == [False, True]

@@ -42,3 +42,33 @@ At the network stage's end, such attackers have penalties of 43 or 44, and the h
 **Tests.** `test_large_members_are_not_blamed_for_noise_that_they_cannot_cause` and `test_only_a_finding_or_high_penalties_outlast_the_network_stage`.
 
 **Cost.** A hostile member with over 30% of a class, or the largest one of a coalition whose noise is just above the limit, loses weight more slowly.
+
+## Three more causes in the network stage
+
+The screener's inputs were recorded for two jobs, and each lowered member's statistics were printed.
+
+| Cause | Recorded | Fix |
+|---|---|---|
+| The noise screen took the reference's own error for noise | The missed part had 0.5 to 0.7 of that error's norm, and 1.3 to 1.8 times the limit. One chance correlation removed 80% of a unit's weight | Below that norm, a large member's evidence is capped as it is in a sum with noise |
+| The reference screen's z-score grows with the whole discrepancy | Contributions of 0.06 to 0.14 sampling errors had z-scores of 5 to 6 against discrepancies of 3 to 4 errors | A z-score does not count if 30% of a class with that offset per row would stay below a fifth of the sampling error |
+| Random initial weights looked like partly false labels | The largest member's z-score of 4.3 was doubled in the first round. Its absence then kept the sum biased | That rule starts with the second sum |
+
+| Mean honest weight; the lowest large member | Before | After |
+|---|---|---|
+| `card_window-900k`, `input_injection@1` of a small set, seed 80401, 20 rounds | .90; 3/16 | .97; 1 |
+| `instant_scams`, all honest, seed 2, 8 rounds | .85; 3/16 | .99; 1 |
+
+Both seeds tuned the changes, which were measured only together.
+
+| Failed attempt | Result |
+|---|---|
+| Ignore a large member's first unit of evidence in every sum | Five tests of attacks fail |
+| Cap the evidence at every noise level, at the severity's square, half of that, or half of its cube | One attacker with a quarter of the rows keeps .06 to .12 of its weight on one seed of five, against a limit of .03 |
+| Cap it at its expected value for that member alone | Three large attackers keep a quarter of their weight |
+| The second fix up to half of the sampling error | A hostile unit at 0.39 recovered, and a job of six rounds lost .01701 against the margin of .017 |
+
+**Tests.** `test_unit_is_not_blamed_for_an_excess_below_the_error_of_the_reference`, `test_slight_offsets_of_large_members_are_no_evidence_against_a_biased_reference` and
+`test_overlapping_classes_are_no_evidence_in_the_first_round`.
+
+**Still open.** If the missed part exceeds the reference's error, a unit can be blamed as before. None of the attempts passed the expected failure that shows it. In one round, such a unit's
+products equal those of a member of a coalition, and the screener has no vectors with which to compare two rounds.

@@ -28,7 +28,6 @@ SMALL_REFERENCE_MAX_PENALTY, MAX_PENALTY = 38, 44
 PENALTY_GAIN = 16.0
 LARGE_SHARE = 1 / 16  # Of a class, and so of the variance of its required noise.
 LARGE_MEMBER_EVIDENCE = 1.0  # The log likelihood ratio that such a member has by chance.
-MAX_HOSTILE_SHARE = 0.3  # Of each class. See docs/design/threat-model.md.
 PLAUSIBLE_NORM_RATIOS = 0.5, 1.25  # Few products estimate a norm, so the limit of 1 is gradual.
 # Below this ratio of `max_noise_norm` to `error_norm`, the test restores only a share of the
 # removed weights. A small reference lacks honest rows, whose offsets would count as noise.
@@ -64,16 +63,17 @@ class NoiseScreen:
             tested_ratios = np.maximum(ratio * variances / screened_variance, 1)
             severities = np.log2(tested_ratios)
             noise_norms = reference.max_noise_norm * np.sqrt(tested_ratios)
-            plausibilities = _compute_plausibilities(offsets, cohort.shares, noise_norms)
+            plausibilities = _compute_plausibilities(cohort, offsets, noise_norms)
             tested_weights = multipliers + restored_weights + own_weights
             offsets *= (tested_weights * counted_norms / norms)[:, None]
             evidence = (offsets * (tested_noise - offsets / 2)).sum(axis=1) / variances
-            if reference.has_sum_noise:
-                # A large honest member's required noise is evidence too. While the excess is
-                # slight, one round must not remove a weight that takes 30 rounds to recover.
-                is_large = cohort.shares.max(axis=1) > LARGE_SHARE
+            is_large = cohort.shares.max(axis=1) > LARGE_SHARE
+            if reference.has_sum_noise:  # A large honest member's required noise is evidence too.
                 evidence[is_large] -= evidence[is_large].clip(0, LARGE_MEMBER_EVIDENCE)
-                evidence[is_large] = evidence[is_large].clip(max=severities[is_large] ** 2 / 2)
+            # That noise or the reference's own error can explain a slight excess. One round must
+            # then not remove a weight that takes 30 rounds to recover.
+            is_capped = is_large & (reference.has_sum_noise | (noise_norms < reference.error_norm))
+            evidence[is_capped] = evidence[is_capped].clip(max=severities[is_capped] ** 2 / 2)
             evidence = np.minimum(evidence, evidence * plausibilities)
             changes = np.rint(PENALTY_GAIN * severities * evidence - 1)
             changes[is_persistent] = changes[is_persistent].clip(min=1)
@@ -82,12 +82,12 @@ class NoiseScreen:
         return np.asarray(PENALTY_FACTOR**penalties)
 
 
-def _compute_plausibilities(offsets: Vector, shares: Vector, noise_norms: Vector) -> Vector:
+def _compute_plausibilities(cohort: Cohort, offsets: Vector, noise_norms: Vector) -> Vector:
     """Return 1 if hostile members with an update's offset per row could cause the noise, else 0.
 
     A large honest member's contribution correlates with D by chance. But it is large only through
     that member's share, and the largest possible coalition of such members would add less noise.
     """
     norms = np.sqrt(np.square(offsets).mean(axis=1))
-    ratios = MAX_HOSTILE_SHARE * norms / (shares.max(axis=1) * noise_norms + TINY)
+    ratios = cohort.compute_coalition_norms(norms) / (noise_norms + TINY)
     return np.asarray(np.interp(ratios, PLAUSIBLE_NORM_RATIOS, (0, 1)))

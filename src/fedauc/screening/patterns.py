@@ -16,6 +16,7 @@ HOLDER_KEY = "patterns"  # Of each member's `had_poor_fit` flag, among the scree
 MAX_RESTORED_MULTIPLIER = 1 / 2
 MAX_RESTORED_SHARE = 0.01  # Of the fraud class's weight.
 MAX_RESTORED_ERROR_RATIO = 0.5  # Of the holders' residual norms to the sum's sampling error.
+MIN_EXPECTED_ROW_COUNT = 5.0  # One reference in 150 lacks a pattern with that many expected rows.
 
 Mask = NDArray[np.bool_]
 
@@ -39,6 +40,15 @@ def record_holders(
     is_lowered, has_poor_fit = multipliers < MAX_RESTORED_MULTIPLIER, _find_poor_fits(cohort)[:, 0]
     had_poor_fit |= is_possible & has_poor_fit & is_lowered
     return is_possible & (has_poor_fit | (is_lowered & (had_poor_fit > 0)))
+
+
+def find_rare_patterns(cohort: Cohort) -> Mask:
+    """Return which updates have a possible loss, and rows that the reference can lack by chance."""
+    if not (reference := cohort.reference):
+        return np.zeros(len(cohort.shares), bool)
+    max_mass = 3 * reference.high_masses[0] - 2 * abs(reference.products[0][-1])
+    is_rare = cohort.shares[:, 0] < MIN_EXPECTED_ROW_COUNT / reference.fraud_row_count
+    return np.asarray(is_rare & (abs(cohort.products[:, 0, -1]) <= max_mass))
 
 
 def compute_min_multipliers(cohort: Cohort, is_restored: Mask) -> Vector:

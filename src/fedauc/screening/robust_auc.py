@@ -14,9 +14,8 @@ from numpy.typing import NDArray
 from fedauc.algorithms.pool import Segment
 from fedauc.algorithms.scores import MAX_SCORE_CODE
 from fedauc.screening.admission import compute_share_limit
-from fedauc.screening.cohort import Vector
+from fedauc.screening.cohort import HOSTILE_MEMBER_SHARE, Vector
 
-HOSTILE_MEMBER_SHARE = 0.05
 MAX_HOSTILE_WEIGHT_SHARE = 0.4  # Of a class: 30% of its rows, declared at 1.5 times their count.
 LIMITED_WEIGHT_SHARE = 0.15
 ITERATION_COUNT = 6  # Each improves the other class's distribution, and the center.
