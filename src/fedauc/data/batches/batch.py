@@ -85,6 +85,19 @@ class Batch:
                 arrays[index] = pa.array(self.read_numbers(name))
         return replace(self, cells=pa.RecordBatch.from_arrays(arrays, names))
 
+    def convert_numbers(self, columns: Collection[str]) -> Self:
+        """Replace the cells of those `columns` that are valid text by float64."""
+        cells = self.cells
+        for column in self.list_text_columns(columns):
+            numbers = pa.array(self.parse_numbers(column)[0], pa.float64())
+            cells = cells.set_column(cells.schema.get_field_index(column), column, numbers)
+        return replace(self, cells=cells)
+
+    def list_text_columns(self, columns: Collection[str]) -> list[str]:
+        """Omit those that a CSV parser has converted."""
+        schema = self.cells.schema
+        return [name for name in columns if not pa.types.is_float64(schema.field(name).type)]
+
     def validate_text(self) -> Self:
         """Raise for a string that is not UTF-8, which Arrow's Parquet reader does not check."""
         cells = self.cells

@@ -156,5 +156,8 @@ class CsvParser:
             # grows with the file. `combine_chunks` copies the cells to the default pool.
             memory_pool=pa.mimalloc_memory_pool(),
         )
-        columns = [column.combine_chunks() for column in cells]
+        # One call releases the GIL once, and the others then find single chunks.
+        columns = [
+            x.chunk(0) if x.num_chunks else x.combine_chunks() for x in cells.combine_chunks()
+        ]
         return pa.record_batch(columns, cells.column_names), invalid_rows

@@ -32,7 +32,7 @@ class NumberCheck:
 
         def parse_columns(batch: Batch) -> None:
             batch.parse_together(plain_columns)
-            for column in self._text_columns:
+            for column in batch.list_text_columns(self._text_columns):
                 _has_numbers(batch, column)
 
         yield from islice(batches, 1)  # It is all of a small file.
@@ -48,7 +48,7 @@ class NumberCheck:
 
     def add_batch(self, batch: Batch) -> None:
         if self._is_strict:
-            for column in self._text_columns:
+            for column in batch.list_text_columns(self._text_columns):
                 if (is_invalid := batch.parse_numbers(column)[1]) is not None:
                     raise batch.create_number_error(column, int(is_invalid.argmax()))
         elif self._text_columns:

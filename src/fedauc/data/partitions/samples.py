@@ -253,7 +253,8 @@ def read_partition(
         number_check.add_batch(batch)
         if row_filter:
             batch, labels = row_filter.select_rows(batch, labels)
-        sampler.add_batch(batch.round_numbers(rounded_columns), labels)
+        convert_numbers = batch.round_numbers if is_large else batch.convert_numbers
+        sampler.add_batch(convert_numbers(rounded_columns), labels)
     reader.check_spellings()
     if row_filter:
         row_filter.require_keys(file.name)
