@@ -85,8 +85,7 @@ The last variant also reordered the sample's columns on threads. With two CSV fi
 1,665 MiB, probably because each thread has its own heap. Removing either use of threads alone left over 1,600. So the sampler is serial again, and only a job's
 request for a sample below `MAX_CLASS_BYTES` parses on threads. The peak is now 1,403 and 1,438 MiB in two runs. That variant was not timed on an idle machine.
 
-**Most of this regression remains.** The reading thread still copies each candidate's text cells in the sampler, and frees the buffers of twelve threads.
-Letting Arrow's parser convert the numbers would avoid the text, but a later job with other column types would then read the file again. That was not tried.
+Most of the regression remained, because the reading thread copied each candidate's text cells in the sampler. [Arrow's parser now converts the numbers](../bugs/data/csv-load-takes-twice-as-long.md).
 
 ## What stands in the way
 
