@@ -173,5 +173,6 @@ def test_baseline_has_the_predicted_scores(scored_table):
     metrics = compute_metrics(scores[holdout.labels], scores[~holdout.labels])
     model = replace(model, metrics=metrics)
     job = JobSpec(reference_fraction=0, model=model.model_settings)
-    actual = np.frombuffer(b"".join(score_baseline(job, model, holdout).chunks.values()), "f4")
+    baseline, chunks, _ = score_baseline(job, model, holdout)
+    actual = np.split(np.frombuffer(b"".join(chunks.values()), "f4"), 1 + baseline.has_groups)[0]
     np.testing.assert_array_equal(actual, np.r_[scores[holdout.labels], scores[~holdout.labels]])
