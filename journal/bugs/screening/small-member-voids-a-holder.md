@@ -18,10 +18,23 @@ A class of under 64 rows in small terms is one group, and so can one of up to 93
 Its small term is now left out while its newest weight is at most half (`test_excluded_member_does_not_void_the_only_group_of_a_class`).
 That costs nothing: in one group, it would lower every member alike.
 
-**Not fixed: a member that lies only in that class.** All members of the group have the same products, and a second group would have under 32 rows.
+**A member that lies only in that class.** All members of the group have the same products, and a second group would have under 32 rows.
 Leaving out other members in each round could find it, but only if over 32 honest rows remain.
 **Failed attempt:** while all of the group are suspects, keep a random subset of 32 rows or just over. With 20 members of three fraud rows, only 3 or 4 of about 16 sums lacked the liar.
 The AUC on seeds 51001-51004 went from .796, .882, .881 and .575 to .803, .859, .867 and .817.
+
+**Fix.** The subset must last. The newest suspects are left out, in an order that changes only when the group is voided again. So the first valid subset stays for eight rounds.
+A second fault hid some liars: the typical norm is a median over the groups, so the only group was its own measure, and a factor of 1,000 passed. Below 96 rows, that median is now limited
+by the reference, as it is with two replicas.
+
+| 20 members of three fraud rows; seeds 0 to 3 | AUC before | After | Rounds before | After |
+|---|---|---|---|---|
+| All honest, or the liar absent | .970 to .973 | The same | 36 to 39 | The same |
+| One multiplies its fraud gradient by -100 | .956 to .965 | .968 to .975 | 40 to 49 | 40 |
+| By 1,000 | .970 to .973 | .968 to .973 | 40 to 214 | 43 to 51 |
+
+`tests/masking/test_single_groups.py` has the tests. The liar returns every eight rounds, and is then in one or two sums. Up to half of the class is left out meanwhile. A liar among
+members that have under 32 rows without it cannot be left out, because no sum of fewer rows is opened.
 
 **A false histogram voids its group's scores.** Only the group's total is opened, and it is the same whichever member sent the negative count.
 Opening the members' own histograms would show scores of under 32 rows. Keeping the positive counts is worse than voiding: a member with one row can

@@ -17,7 +17,7 @@ from fedauc.screening.vectors import TINY
 def estimate_common_share(cohort: Cohort, multipliers: Vector) -> float:
     """Return the share of |D|^2 that M explains. It is coarse, because the leader receives it."""
     comparison = cohort.compare_to_reference(multipliers)
-    if not (comparison and cohort.has_trusted_medians):
+    if not (comparison and all(cohort.has_trusted_medians)):
         return 0.0
     medians = [
         np.median(cohort.products[cohort.select_group_terms(index), index], axis=0)

@@ -59,6 +59,7 @@ class _Request(msgspec.Struct):
 
 
 class _Broadcast(msgspec.Struct):
+    round_index: int = 0
     request: bytes = b""  # Only a boosting round has one.
 
 
@@ -203,8 +204,9 @@ class PayloadChecker:
         row_counts *= ~is_dominated & (row_counts.sum(axis=0) >= self._spec.min_sum_rows)
         if levels[:, is_dominated].any():
             self._add_violation("coefficients", record, "opens a sum that one member dominates")
+        round_index = msgspec.msgpack.decode(self._broadcast, type=_Broadcast).round_index
         is_omitted = self._suspects.find_omitted_terms(
-            record, class_weights * weight_factors, row_counts, self._spec.min_sum_rows
+            record, round_index, class_weights * weight_factors, row_counts, self._spec.min_sum_rows
         )
         if levels[is_omitted].any():
             self._add_violation("coefficients", record, "has a term that must be left out")

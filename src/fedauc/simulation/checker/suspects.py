@@ -27,7 +27,12 @@ class SuspectTracker:
         self._multipliers: dict[int, int] = {}  # The newest, by member index.
 
     def find_omitted_terms(
-        self, record: VersionCommitted, class_weights: Floats, row_counts: Floats, min_sum_rows: int
+        self,
+        record: VersionCommitted,
+        round_index: int,
+        class_weights: Floats,
+        row_counts: Floats,
+        min_sum_rows: int,
     ) -> Mask:
         """Mark the terms that earlier versions exclude. A term without weight has no rows."""
         indexes = [update.member_index for update in record.updates]
@@ -43,6 +48,16 @@ class SuspectTracker:
         is_small_suspect = _find_small_terms(remaining) & is_suspect
         omit_terms(is_small_suspect & _find_minor_terms(class_weights))
         omit_terms(_find_remainder_terms(remaining) & is_small_suspect.any(axis=0))
+        counts = np.array([self._round_counts[index] for index in indexes])
+        ranks = counts + np.add(indexes, 1) * (1 + round_index + counts) * 2**0.5 % 1
+        for rows, is_candidate in zip(remaining.T, is_small_suspect.T, strict=True):
+            has_few_rows = rows.sum() < 3 * MIN_GROUP_ROWS
+            for index in sorted(
+                np.flatnonzero(is_candidate & has_few_rows), key=lambda i: -ranks[i]
+            ):
+                if rows.sum() - rows[index] < max(min_sum_rows, MIN_GROUP_ROWS):
+                    break
+                rows[index] = 0
         return remaining < row_counts
 
     def record_version(self, record: VersionCommitted) -> None:

@@ -129,6 +129,12 @@ class Participation:
         """Return whether each member lost nearly all weight in one of its most recent rounds."""
         return np.asarray(self._members["suspect_round_count"][member_indexes] > 0)
 
+    def compute_suspect_ranks(self, round_index: int) -> NDArray[np.float64]:
+        """Rank the newest suspects highest. Those of one round have a lasting, arbitrary order."""
+        counts = self._members["suspect_round_count"].astype(np.int64)
+        products = np.arange(1, len(counts) + 1) * (1 + round_index + counts)
+        return np.asarray(counts + products * 2**0.5 % 1)
+
     def list_present_rows(self) -> NDArray[np.float64]:
         """Return each member's class weights under its newest multiplier, or 0 if it is absent."""
         multipliers = (1 - self._members["removed_share"]) * self._members["is_present"]

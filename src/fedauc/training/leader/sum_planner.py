@@ -207,6 +207,7 @@ class SumPlanner(ABC, Generic[Prepared]):
         if (is_dominated := self.participation.find_dominated_classes(absent_members)).any():
             self._late_members = absent_members
         is_suspect = self.participation.find_suspects(member_indexes)
+        ranks = self.participation.compute_suspect_ranks(rules.round_index)[member_indexes]
         plan = create_plan(
             member_indexes,
             key_indexes,
@@ -218,7 +219,7 @@ class SumPlanner(ABC, Generic[Prepared]):
             has_screener | is_suspect,
             generator,
             self._settings.min_sum_rows,
-            is_suspect=is_suspect,
+            suspect_ranks=is_suspect * ranks,
             is_closed=is_dominated | is_closed,
             weight_factors=factors,
             earlier_terms=summaries.earlier_terms,
