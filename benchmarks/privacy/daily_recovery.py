@@ -5,7 +5,8 @@
 Twelve members train. Each job has the default seed, starts from the previous job's weights, and has
 a new held-out table. The members keep their rows, or with `--window-days` replace their oldest day
 of fraud rows before each job. The targets are all fraud rows, or the legitimate rows with the
-largest loss coefficients. `--sum-noise 0` is the control.
+largest loss coefficients. `--sum-noise 0` shows what the fit can do, and `--controls` gives the
+chance level of its matches.
 """
 
 import argparse
@@ -17,6 +18,7 @@ from types import SimpleNamespace
 import numpy as np
 import torch
 
+from benchmarks.privacy.controls import add_control_argument, describe_excess, load_control_rows
 from benchmarks.privacy.row_recovery import (
     MAX_ERROR,
     PRIOR_ROW_COUNT,
@@ -139,7 +141,7 @@ def compute_mean_coefficients(model, sums, rows):
 
 
 def measure_class(source, jobs, class_index, arguments):
-    """Return the errors of the target rows, and of the controls, by their descriptions."""
+    """Print the errors of the target rows, and of the controls."""
     model, holdout = (
         create_spec_model(TrainingSettings().model, source.spec),
         source.holdout_features,
@@ -177,23 +179,19 @@ def measure_class(source, jobs, class_index, arguments):
             ),
         )
     estimates = fit_sums(model, sums, problem, arguments.steps)
-    errors = {"members' rows": compute_errors(rows, estimates, holdout)}
-    if not class_index:
-        errors |= compare_unique_rows(rows, reference, estimates, holdout)
-    return errors
+    print(f"  members' rows: {describe_errors(compute_errors(rows, estimates, holdout))}")
+    if arguments.controls and not class_index:
+        row_sets = rows, load_control_rows(arguments.controls, source.spec)
+        print(f"  unique rows: {compare_unique_rows(row_sets, estimates, holdout)}", flush=True)
 
 
-def compare_unique_rows(rows, reference, estimates, holdout):
-    """With few columns or with bursts, estimates also match rows that are in no sum.
-
-    A row is unique if no other one is within twice the limit. The fit's prior lacks the others.
-    """
-    known_rows, errors = np.vstack([rows, reference[: 2 * PRIOR_ROW_COUNT]]), {}
-    others = reference[PRIOR_ROW_COUNT : 2 * PRIOR_ROW_COUNT]
-    for name, targets in ("members' unique rows", rows), ("other unique rows", others):
-        is_unique = compute_errors(targets, known_rows, holdout, rank=1) > 2 * MAX_ERROR
-        errors[name] = compute_errors(targets[is_unique], estimates, holdout)
-    return errors
+def compare_unique_rows(row_sets, estimates, holdout):
+    """With few columns or with bursts, estimates also match rows that are in no sum."""
+    known_rows, errors = np.vstack(row_sets), []
+    for rows in row_sets:
+        is_unique = compute_errors(rows, known_rows, holdout, rank=1) > 2 * MAX_ERROR
+        errors.append(compute_errors(rows[is_unique], estimates, holdout))
+    return describe_excess(*errors, (MAX_ERROR, 2 * MAX_ERROR))
 
 
 def main():
@@ -209,6 +207,7 @@ def main():
     parser.add_argument("--different-seeds", action="store_true", help="Start each job cold.")
     parser.add_argument("--classes", nargs="*", choices=class_names, default=class_names)
     add_fit_arguments(parser)
+    add_control_argument(parser)
     arguments = parser.parse_args()
     torch.set_num_threads(1)
     torch.set_flush_denormal(True)
@@ -216,10 +215,7 @@ def main():
     jobs = load_jobs(source, arguments)
     for name in arguments.classes:
         print(f"{name}, {sum(map(len, jobs))} sums")
-        for title, errors in measure_class(
-            source, jobs, class_names.index(name), arguments
-        ).items():
-            print(f"  {title}: {describe_errors(errors)}", flush=True)
+        measure_class(source, jobs, class_names.index(name), arguments)
 
 
 if __name__ == "__main__":

@@ -4,8 +4,8 @@
 
 One job runs, and each of its sums stands for that of every day, so its noise is averaged over the
 days. The members keep their rows, and the bins never change. Published rules are computed from
-those sums, and the fit uses them too. `--sum-noise 0` is the control. Rows of the held-out table
-that no member has show how many matches are due to chance.
+those sums, and the fit uses them too. `--sum-noise 0` shows what the fit can do. The fraud rows of
+`--controls`, or else the report rows, show how many matches are due to chance.
 """
 
 import argparse
@@ -16,6 +16,7 @@ from pathlib import Path
 import numpy as np
 from scipy.spatial import KDTree
 
+from benchmarks.privacy.controls import add_control_argument, describe_excess, load_control_rows
 from benchmarks.privacy.histogram_fit import FitSettings, OpenedRound, fit_rows
 from fedauc.algorithms.factory import create_model
 from fedauc.data.encoding.rows import MemberRows
@@ -70,8 +71,11 @@ def embed_bins(columns, bins, deviations):
     return np.array(parts, np.float64).T
 
 
-def measure_errors(consortium, settings, class_index, fit_settings):
-    """After each sweep, yield the lowest error of each member row and of each held-out row."""
+def measure_errors(consortium, settings, class_index, fit_settings, controls=None):
+    """After each sweep, yield the lowest errors of the members' rows and of the control rows.
+
+    Also yield those of both sets' rows that have no other one within `MAX_ERROR`.
+    """
     inputs = consortium.continuous_inputs, consortium.lookup_inputs
     model = create_model(settings.model, consortium.holdout_features.shape[1], *inputs)
     rounds, increments = record_rounds(consortium, settings, model, class_index)
@@ -82,12 +86,15 @@ def measure_errors(consortium, settings, class_index, fit_settings):
     members = np.concatenate([member[class_index] for member in consortium.members])
     deviations = consortium.holdout_features.std(axis=0).clip(1e-6)
     *targets, prior = IncrementalScores(
-        model, [members, report, reference], increments, True
+        model, [members, report if controls is None else controls, reference], increments, True
     ).blocks
     targets = [embed_bins(columns, rows.bins, deviations) for rows in targets]
+    tree = KDTree(np.vstack(targets))
+    is_unique = [tree.query(points, 2)[0][:, 1] > MAX_ERROR for points in targets]
     for estimates in fit_rows(rounds, class_index, columns, prior, len(members), fit_settings):
         tree = KDTree(embed_bins(columns, estimates, deviations))
-        yield [tree.query(points)[0] for points in targets]
+        errors = [tree.query(points)[0] for points in targets]
+        yield errors, [values[mask] for values, mask in zip(errors, is_unique, strict=True)]
 
 
 def select_fraud_rows(consortium, row_count):
@@ -97,11 +104,6 @@ def select_fraud_rows(consortium, row_count):
         positive = rows.positive[: round(share * len(rows.positive))]
         members.append(MemberRows(positive, rows.negative, (len(positive), rows.row_counts[1])))
     return replace(consortium, members=members)
-
-
-def describe_errors(errors):
-    counts = [int((errors <= limit).sum()) for limit in (MAX_ERROR / 4, MAX_ERROR)]
-    return f"{counts[1]} of {len(errors)} ({counts[0]} within a quarter of the limit)"
 
 
 def main():
@@ -114,6 +116,7 @@ def main():
     parser.add_argument("--boosting-rounds", type=int, help="The default ends by itself.")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--sweeps", type=int, default=defaults.sweep_count)
+    add_control_argument(parser)
     arguments = parser.parse_args()
     settings = TrainingSettings(
         seed=arguments.seed,
@@ -127,9 +130,14 @@ def main():
         class_names.index(arguments.class_name),
         FitSettings(arguments.sweeps),
     )
-    for index, errors in enumerate(measure_errors(consortium, settings, class_index, fit_settings)):
-        members, others = map(describe_errors, errors)
-        print(f"sweep {index + 1}: members' rows {members}; other rows {others}", flush=True)
+    controls = None
+    if arguments.controls and not class_index:
+        controls = load_control_rows(arguments.controls, consortium.spec)
+    limits = MAX_ERROR / 4, MAX_ERROR, 2 * MAX_ERROR
+    sweeps = measure_errors(consortium, settings, class_index, fit_settings, controls)
+    for index, error_sets in enumerate(sweeps):
+        all_rows, unique_rows = (describe_excess(*errors, limits) for errors in error_sets)
+        print(f"sweep {index + 1}: {all_rows}\n  unique: {unique_rows}", flush=True)
 
 
 if __name__ == "__main__":

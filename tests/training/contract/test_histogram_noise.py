@@ -32,7 +32,7 @@ def create_small_consortium():
 def count_recovered_rows():
     settings = create_settings(rounds=104, boosting_rounds=100)
     fit_settings = FitSettings(sweep_count=60, max_node_share=0.5)
-    *_, (errors, _) = measure_errors(create_small_consortium(), settings, 0, fit_settings)
+    *_, ((errors, _), _) = measure_errors(create_small_consortium(), settings, 0, fit_settings)
     return (errors <= MAX_ERROR).sum()
 
 
