@@ -89,10 +89,11 @@ These come from an additive model of the counted columns on the network's score,
 - **Wrong guess: that dropping all but the 10,000 heaviest codes would shrink the columns best.** It left 320 kB, because the small features' empty buckets kept their noise. Zstandard level 9 saves 8%.
 - **Dividing a fold's cells by the decoded shares** would overstate the members' separation, and so weaken rates without need. With whole residuals, the general shares are within .04 of those from exact tables, but for one of .07.
 
-## More noise, not adopted
+## More noise
 
 With 5.5 times the counting noise, a month of counts would show a single row no better than one job does today. Two whole `card_window` jobs then had .9479; .433 and .9474; .432, a loss of .0006 and .0009, and of .004 recall.
 They reached the target about ten rounds later. In the additive model, `card_window-900k` lost .0019; .017.
+The largest jobs [later got that noise](../bugs/training/counts-reveal-single-rows.md).
 
 ## What stands in the way
 

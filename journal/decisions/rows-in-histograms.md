@@ -18,7 +18,7 @@ All runs used bank_pilot's 13 columns, the fraud class, one seed and 150 rounds.
 | 24,000 | The rule: 0.42 | 16 | 3.1% | 2.6% of 5,714 |
 
 The last run is inconclusive: its excess is 1.8 standard errors, and both shares were still rising. Started at the true rows, the fit kept 38 of them
-for 15 sweeps at a noise of 3, and 26 at 6, and was still losing them. The legitimate class was not fitted.
+for 15 sweeps at a noise of 3, and 26 at 6, and was still losing them. The legitimate class was not fitted. [A later fit](../bugs/training/boosting-sums-reveal-bursts.md) had 30,000 rows and more controls.
 
 With the stage's own round limit and seed 5, 40 sweeps matched 0 of 999 and 1 of 3,960 rows, none exactly, and 0 of 5,004 others. The fit skips the counting rounds.
 

@@ -12,6 +12,7 @@ from fedauc.training.contract.boosting_broadcast import decode_boosting_broadcas
 from fedauc.trees.request import decode_request
 from testing.boosted_jobs import create_rule_consortium, create_settings
 from testing.in_process import Consortium, run_rounds
+from tests.training.count_audit import measure_single_row_auc
 
 INPUT_WIDTH = 10
 
@@ -57,3 +58,18 @@ def test_opened_sum_has_more_noise_the_fewer_rows_it_has(fraud_row_count, min_mu
     differences = totals[first_indexes] - totals[first_indexes + 1]
     deviation = np.std(differences / np.sqrt(sizes[first_indexes] + sizes[first_indexes + 1]))
     assert 0.8 * min_multiplier < deviation / request.max_row_norms[0] < 2.5 * min_multiplier
+
+
+def test_counts_of_three_very_large_jobs_do_not_show_which_bucket_has_one_fraud_row(
+    tmp_path, monkeypatch
+):
+    # The 36,000 fraud rows and the network's AUC of 0.5 then stand for a million and 0.93.
+    monkeypatch.setattr(noise, "ROW_RATIO_PER_COUNT_MULTIPLIER", 36_000)
+    assert measure_single_row_auc(tmp_path, job_count=3) < 0.75
+
+
+def test_counts_get_more_noise_only_with_many_fraud_rows_and_a_strong_network():
+    assert noise.compute_count_multiplier(1_000_000, 0.935) == noise.MAX_COUNT_MULTIPLIER
+    assert noise.compute_count_multiplier(1_000_000, 1.0) == noise.MAX_COUNT_MULTIPLIER
+    assert noise.compute_count_multiplier(150_000, 0.935) < NOISE_MULTIPLIER
+    assert noise.compute_count_multiplier(1_000_000, 0.6) < NOISE_MULTIPLIER

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.algorithms.comparison import compute_shares_below
 from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.scores import interpolate_table
 from fedauc.masking.required_noise import NOISE_MULTIPLIER, SumRows
@@ -22,6 +23,10 @@ from fedauc.trees.rows import ScoredRows
 # The deviation of a sum's noise is this multiple of a row's norm limit, over the class's total
 # coefficient in units of the largest one. It is at least `NOISE_MULTIPLIER` times that limit.
 NOISE_TIMES_HARD_ROWS, MAX_NOISE_MULTIPLIER = 4000, 16.0
+# The maximum hides one row in the counts of 30 jobs. The AUC that it costs falls with the fraud
+# rows and with the share of misranked pairs, so the multiplier follows their ratio.
+# See journal/bugs/training/counts-reveal-single-rows.md.
+MAX_COUNT_MULTIPLIER, ROW_RATIO_PER_COUNT_MULTIPLIER = 2.0, 7e6
 # With this many rows, a multiplier of 1 adds about the sampling variance of a leaf's sum.
 EQUAL_VARIANCE_ROW_COUNT = 4096
 
@@ -64,7 +69,16 @@ def compute_noise_multipliers(
     means = [interpolate_table(table, rows.scores).mean() for table, rows in pairs]
     hard_row_counts = sample_sizes * means * request.norm_limit / request.max_row_norms
     multipliers = NOISE_TIMES_HARD_ROWS / hard_row_counts.clip(1)
+    if request.fold_index is not None:
+        auc = float(compute_shares_below(step_rows[0].scores, step_rows[1].scores).mean())
+        multipliers[0] = max(multipliers[0], compute_count_multiplier(sample_sizes[0], auc))
     return np.asarray(multipliers.clip(NOISE_MULTIPLIER, MAX_NOISE_MULTIPLIER))
+
+
+def compute_count_multiplier(fraud_row_count: float, auc: float) -> float:
+    """Return the lowest multiplier of the fraud class in a round that counts values."""
+    row_ratio = fraud_row_count / max(1 - auc, 1e-9)
+    return min(row_ratio / ROW_RATIO_PER_COUNT_MULTIPLIER, MAX_COUNT_MULTIPLIER)
 
 
 def count_useful_rows(row_count: float, multiplier: float) -> float:
