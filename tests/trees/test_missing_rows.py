@@ -1,4 +1,4 @@
-"""Whole jobs in which a bank leaves, while other members have its rows of the other class."""
+"""Whole jobs whose members lack one class of a bank's rows, or an attack that the table has."""
 
 from itertools import islice
 
@@ -17,7 +17,14 @@ from fedauc.trees.splitting import OpenedSums
 from fedauc.trees.state import decode_state
 from testing.boosting import RULE_FEATURES
 from testing.in_process import run_rounds
-from tests.trees.one_sided_bank import SELECTORS, SETTINGS, create_consortium
+from tests.trees.one_sided_bank import (
+    ABSENCE,
+    NETWORK_ROUND_COUNT,
+    SELECTORS,
+    SETTINGS,
+    create_consortium,
+    find_blocked_columns,
+)
 from tests.trees.support import draw_shifted_classes
 
 DEPARTURE_VERSION, LAST_VERSION = 11, 20
@@ -38,6 +45,21 @@ def test_rules_do_not_learn_the_absence_of_a_member(class_index, selector_name, 
     consortium = create_consortium(class_index, SELECTORS[selector_name])
     outages = {len(consortium.members) - 1: range(DEPARTURE_VERSION, LAST_VERSION)}
     assert measure_auc_loss(consortium, seed, outages=outages) < 0.002
+
+
+@pytest.mark.parametrize("selector_name", ["missing value", "interval"])
+@pytest.mark.parametrize("class_index", [0, 1])
+def test_rules_do_not_learn_that_a_bank_is_no_member(class_index, selector_name):
+    consortium = create_consortium(class_index, SELECTORS[selector_name])
+    consortium.members.pop()
+    aucs = [result.metrics.auc for result in islice(run_rounds(consortium, SETTINGS), LAST_VERSION)]
+    assert min(aucs[NETWORK_ROUND_COUNT:]) > aucs[NETWORK_ROUND_COUNT - 1] - 0.002
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("outages", [{}, ABSENCE], ids=["all", "absent"])
+def test_attack_that_only_the_table_has_blocks_no_feature(outages, seed):
+    assert not find_blocked_columns(900, outages, seed)
 
 
 @pytest.mark.parametrize("has_ceilings", [False, True])
@@ -61,16 +83,18 @@ def test_sums_lack_the_rows_of_a_member_that_is_down_or_depleted(has_ceilings, k
 @pytest.mark.parametrize("class_index", [0, 1])
 def test_cell_that_members_lack_in_one_class_is_biased_without_a_residual(class_index, is_missing):
     """The step rows fill the cell, and the network has already balanced it."""
-    rows = draw_shifted_classes(0, (4000, 4000))
+    rows = draw_shifted_classes(0, (0, 4000))[1:] * 2  # The cell has a tenth of each class.
     growth = start_growth(RULE_FEATURES[:1], rows, seed=0)
     step_rows = [
         ScoredRows(item, np.zeros(len(item), np.float32), is_training=True) for item in rows
     ]
+    for item in step_rows:
+        item.apply_increment(growth.increment)
     request = plan_round(growth.state, np.full((2, len(GRID)), 1 / len(GRID)), (4000, 4000))
     step_shares = np.full((2, request.length), 1 / request.length)
-    step_shares[class_index, 0] *= 2.5 if is_missing else 1
+    step_shares[class_index, 1] *= 2.5 if is_missing else 1
     masses = np.full(request.length, 4000 / request.length)
     sums = OpenedSums(0 * masses, masses, np.zeros(1), total_mass=4000, ridge=5)
-    state = decode_state(growth.state)
-    record_biased_columns(state, request, sums, step_rows, StepMeans(step_shares, 0.55))
+    state, step = decode_state(growth.state), StepMeans(step_shares, 0.55, np.full(2, 0.2))
+    record_biased_columns(state, request, sums, step_rows, step)
     assert state.is_biased.tolist() == [is_missing]

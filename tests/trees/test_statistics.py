@@ -108,3 +108,26 @@ def test_feature_is_not_used_if_members_lack_some_values_rows_of_one_class(
     class_rows[class_index] = class_rows[class_index][is_present]
     rounds = run_rounds(class_rows, FOLD_COUNT)
     assert len(rounds[-1].growth.increment.columns) == column_count
+
+
+def create_counted_columns(class_rows):
+    return run_rounds(class_rows, FOLD_COUNT, has_lookup_weights=False)[-1].growth.increment.columns
+
+
+@pytest.mark.parametrize("burst_row_count", [700, 1200])
+def test_burst_that_the_step_rows_lack_weakens_no_other_rate(burst_row_count):
+    class_rows = draw_classes(0, np.arange(400))
+    burst = draw_classes(1)[0][:burst_row_count]
+    burst[:, 1] = (MERCHANT_COUNT - 1) * LOOKUP_INPUT_UNIT
+    *_, rate_column = create_counted_columns(
+        [np.concatenate([class_rows[0], burst]), class_rows[1]]
+    )
+    fold_bins = np.frombuffer(rate_column.fold_bins, np.uint8).reshape(FOLD_COUNT, -1)
+    assert np.mean(fold_bins[:, :400] > np.quantile(rate_column.get_bins()[400:], 0.9)) > 0.85
+
+
+@pytest.mark.parametrize("attack_row_count", [35, 150])
+def test_attack_at_a_safe_merchant_that_only_the_step_rows_have_removes_no_column(attack_row_count):
+    fraud, legitimate = draw_classes(0, np.arange(1, 100))
+    fraud[:attack_row_count, 1] = legitimate[::50, 1] = 0
+    assert len(create_counted_columns([fraud, legitimate])) == 3

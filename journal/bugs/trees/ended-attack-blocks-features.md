@@ -1,6 +1,6 @@
 # An attack that only the held-out table has blocks features
 
-This bug is open.
+It is fixed for attacks that the missing members could not hold.
 
 - **Found by:** an independent model tester of the [fix for absent members](rules-learn-an-absence.md).
 - **Symptom:** 15% of the table's fraud was an attack that had left the members' windows, and a bank without ceilings had never connected. New rows had an AUC of
@@ -9,6 +9,21 @@ This bug is open.
 - **Cause:** the step rows have more fraud in the attack's cells than the sums, exactly as if the missing members held it. That fix made the statistic twice as
   sensitive, and runs it for more kinds of missing members.
 - **Failed:** omitting the test for one-sided cells left that .712 unchanged.
-- **Not tried:** bounding the excess by the missing share. It is unknown for a member without ceilings, and the loss weights a few rows heavily.
-- **The fix stays,** because the absence cost .007 AUC and .05 recall on a comparable table.
-- **Test:** the expected failure `test_attack_that_only_the_table_has_blocks_no_feature`.
+- **A second case,** from an independent model tester of the daily workflow, had no missing member. An attack with 3% of the table's fraud, at one merchant without other fraud, removed all of that feature's counted columns.
+- **Fix, in the histograms:** a difference in fraud counts only if it needs at least 5% of that class, and less than twice the rows that are missing. A member with unknown rows counts as a
+  [bank that is no member](fraud-of-unenrolled-banks.md), whose share the cells show.
+- **Fix, in the counts:** the missing fraud must exceed the fraud that the rates reveal. That is the tester's proposal. On its table, three such attacks had an AUC of about .81, and now have .910 to .913. One had an absent member, and one had 50 merchants.
+- **Failed:** the same upper limit for the legitimate class. With only the 12 largest members of `card_window-900k`, banks that are no members cause far larger differences than the missing members do.
+  Three of four paired jobs lost .004 to .005. An attack adds no legitimate rows, so that class has no limit.
+- **Failed:** the least share that could explain the excess, with the heaviest rows first. The rules fit the attack's step rows within nine rounds, so their coefficients fell, and 3.3% of the rows explained an attack of 12%.
+  The cell's mean coefficient replaced that bound.
+
+| The test's table, with a member of 3% absent: the attack's share of the table's fraud | Rules on two seeds; with all members |
+|---|---|
+| 15% | 1,461 and 1,051; 1,475 and 1,089 |
+| 7.5% | **324 and 16**; 882 and 562 |
+
+- **Cost:** the rules can learn the absence of a member with under 5% of the fraud rows. That was not measured.
+- **Left:** the second row, whose attack is about twice the absent member's share. A smaller one gives the same sums and step rows as an absent member that holds it, so no test can separate those two.
+- **Tests:** `test_attack_that_only_the_table_has_blocks_no_feature` now asserts that no column is blocked. It compared the rule counts with and without the member, which a block in both jobs satisfied.
+  `test_attack_at_a_safe_merchant_that_only_the_step_rows_have_removes_no_column` covers the counts. The remainder is `test_attack_of_an_absent_members_size_blocks_no_feature`, an expected failure.

@@ -5,6 +5,10 @@ Invariant: a feature gets no rule and no split while missing rows distort one of
 A column can identify a bank whose fraud rows an investigation unit holds. Without that bank, its
 cells have only fraud rows. A rule for them would raise the bank's coefficients, so screening would
 lower its weight further. The step rows have both classes, and show what the sum lacks.
+
+A difference counts only while rows are missing: those of a member, or those of a bank that is no
+member, which a cell with only one class shows. The step rows can also have an attack that has left
+the members' files, so the missing rows must be enough to explain a difference in fraud.
 See journal/decisions/absent-members-in-rules.md.
 """
 
@@ -25,6 +29,11 @@ from fedauc.trees.state import GrowerState
 MIN_RESIDUAL_SHARE = 0.2  # Of a cell's mass. A smaller residual gives a rule a small value.
 MIN_CELL_ERRORS, MIN_STANDARD_ERRORS = 2.0, 5.0
 MAX_EMPTY_RATIO = 0.25  # Of the members' share in a cell to the step rows'.
+# Of the fraud share to the legitimate share in the cells of a bank whose fraud no member holds: in
+# the step rows, and in the members' rows.
+MAX_BANK_FRAUD_RATIO, MAX_MEMBER_FRAUD_RATIO = 3.0, 0.02
+MIN_FRAUD_SHARE = 0.05  # Rules that learn a smaller absence of fraud cost less than a feature.
+MISSING_SHARE_FACTOR = 2.0  # Missing rows may have larger coefficients than their cells' others.
 
 Array = NDArray[np.float64]
 
@@ -34,6 +43,7 @@ class StepMeans(NamedTuple):
 
     values: FloatArray  # [2, request.length]: of the step rows alone.
     member_share: float  # The weight of the members' rows in the round's means.
+    missing_shares: Array  # By class: of the enrolled members' rows. A negligible share is 0.
 
 
 def record_biased_columns(
@@ -43,7 +53,7 @@ def record_biased_columns(
     step_rows: Sequence[ScoredRows],
     step: StepMeans,
 ) -> None:
-    """Test the root's columns. The others keep the result of their last test.
+    """Test the root's columns. A result lasts until the missing members have returned.
 
     A biased column's step rows have significantly more of a class than the sums, either in the
     cells where that explains half of the class's deficit, or in a cell where the members have
@@ -51,27 +61,64 @@ def record_biased_columns(
     """
     segment_count = request.segment_counts[0]
     starts = request.cell_starts[: segment_count + 1].astype(np.intp)
+    segments = np.arange(segment_count).repeat(np.diff(starts))
     cells, starts = slice(starts[0], starts[-1]), starts[:-1] - starts[0]
     residuals, masses = sums.residuals[cells], sums.masses[cells].clip(0)
     variances = request.dispersion * masses + sums.noise_variances[len(request.proposed_values)]
     limits = np.maximum(MIN_RESIDUAL_SHARE * masses, MIN_CELL_ERRORS * np.sqrt(variances))
-    # The next six arrays are [2, cell_count], by class.
+    errors = np.sqrt(variances) / sums.total_mass
+    # The next seven arrays are [2, cell_count], by class.
     deficits, step_sums = np.outer([-1, 1], residuals), step.values[:, cells]
     shares = (masses - deficits / 2).clip(0) / sums.total_mass
     step_shares = step_sums * segment_count / step_sums.sum(axis=1, keepdims=True).clip(1e-30)
     member_parts = shares - (1 - step.member_share) * step_shares
-    is_empty = member_parts < MAX_EMPTY_RATIO * step.member_share * step_shares
+    member_ratios = member_parts / (step.member_share * step_shares + 1e-30)
+    is_empty = member_ratios < MAX_EMPTY_RATIO
+    # The counted columns follow the digit columns. `statistics.py` has tested them for non-members.
+    is_uncounted = np.minimum.accumulate(state.is_splittable)[request.segments.columns[segments]]
+    if state.lacks_members and not step.missing_shares.any():
+        state.is_biased[:] = False
+    state.lacks_members = bool(step.missing_shares.any())
     for class_index, rows in enumerate(step_rows):
-        row_count = _count_effective_rows(request, rows, class_index)
-        max_shares = shares[class_index] + np.sqrt(variances) / sums.total_mass
+        weights = interpolate_table(request.tables[class_index], rows.exact_scores) + 1e-9
+        # The count of equally weighted rows whose shares would be as precise.
+        row_count = weights.sum() ** 2 / (weights @ weights.clip(request.floors[class_index]))
+        max_shares = shares[class_index] + errors
         by_cell = np.array([step_shares[class_index], max_shares, masses / sums.total_mass])
-        is_one_sided = is_empty[class_index] & ~is_empty[1 - class_index]
-        is_one_sided &= _is_significant(by_cell[0], by_cell[1], row_count)
-        totals = np.add.reduceat(by_cell * (deficits[class_index] > limits), starts, axis=1)
+        has_excess = _is_significant(by_cell[0], by_cell[1], row_count)
+        is_one_sided = has_excess & is_empty[class_index] & ~is_empty[1 - class_index]
+        has_deficit = deficits[class_index] > limits
+        totals = np.add.reduceat(by_cell * has_deficit, starts, axis=1)
         # The mean of both classes is the class's sum plus half of its deficit.
         is_explained = _is_significant(totals[0], totals[1], row_count) & (totals[0] > totals[2])
-        is_biased = is_explained | np.logical_or.reduceat(is_one_sided, starts)
-        state.is_biased[request.segments.columns[:segment_count]] |= is_biased
+        is_distorted = is_one_sided | has_deficit & is_explained[segments]
+        tested = np.unique(segments[is_distorted])
+        # Every job has this test in every round, so the noise must explain neither class's sum.
+        margins = MIN_STANDARD_ERRORS * errors
+        is_bank = is_one_sided & is_uncounted & (member_parts[1 - class_index] > margins)
+        is_bank &= _is_significant(by_cell[0], shares[class_index] + margins, row_count)
+        is_biased = state.lacks_members or is_bank.any()
+        if is_biased and len(tested) and class_index == 0:  # An attack adds only fraud rows.
+            fraud, legitimate = (
+                _count_rows(request, tested, item) / len(item) for item in step_rows
+            )
+            is_bank &= fraud < MAX_BANK_FRAUD_RATIO * legitimate
+            is_bank &= member_ratios[0] * fraud < MAX_MEMBER_FRAUD_RATIO * legitimate
+            lacking_shares = fraud * (1 - member_ratios[0]).clip(0, 1)
+            required_shares, bank_shares = np.add.reduceat(
+                lacking_shares * [is_distorted | has_excess, is_bank], starts, axis=1
+            )[:, tested]
+            max_share = MISSING_SHARE_FACTOR * max(step.missing_shares[0], bank_shares.max())
+            tested = tested[(required_shares > MIN_FRAUD_SHARE) & (required_shares < max_share)]
+        state.is_biased[request.segments.columns[tested]] |= is_biased
+
+
+def _count_rows(request: RoundRequest, segments: NDArray[np.intp], rows: ScoredRows) -> Array:
+    """Return the count of `rows` in each of the root's cells, or 0 outside `segments`."""
+    starts = request.cell_starts[: request.segment_counts[0] + 1].astype(np.intp)
+    bins = rows.bins[:, request.segments.columns[segments]]
+    cells = starts[segments] - starts[0] + request.cell_maps[segments, bins]
+    return np.bincount(cells.ravel(), minlength=starts[-1] - starts[0]).astype(np.float64)
 
 
 def _is_significant(step_shares: Array, max_shares: Array, row_count: float) -> NDArray[np.bool_]:
@@ -90,9 +137,3 @@ def remove_biased_residuals(state: GrowerState, request: RoundRequest, sums: Ope
     leaves, probes = np.split(has_biased_condition, [len(request.proposed_values)])
     segments = probes.repeat(request.segment_counts) | is_biased[request.segments.columns]
     sums.residuals[np.append(leaves.repeat(2), segments.repeat(np.diff(request.cell_starts)))] = 0
-
-
-def _count_effective_rows(request: RoundRequest, rows: ScoredRows, class_index: int) -> float:
-    """Return the count of equally weighted rows whose shares would be as precise."""
-    weights = interpolate_table(request.tables[class_index], rows.exact_scores) + 1e-9
-    return float(weights.sum() ** 2 / (weights @ weights.clip(request.floors[class_index])))

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from fedauc.screening.settings import ScreeningSettings
+from fedauc.training.boosting.trainer import BoostingTrainer
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.member.local import create_local_trainer
@@ -167,6 +168,29 @@ def test_stage_below_the_network_ends_although_its_sums_report_a_gain(consortium
     results = run_rounds(consortium, create_settings(), evaluation_interval=1000)
     boosting_results = (result for result in results if result.snapshot.increment_count)
     assert len(list(islice(boosting_results, 30))) < 30
+
+
+def test_validation_loss_within_sampling_error_does_not_end_a_gaining_stage(
+    consortium, monkeypatch
+):
+    """Each version has the network's scores, but a recorded AUC that is 0.005 lower."""
+
+    def omit_rules(*arguments):
+        growth = apply_sums(*arguments)
+        rules = dataclasses.replace(
+            growth.increment, network_weight=0.0, values=0 * growth.increment.values
+        )
+        return growth._replace(increment=rules, is_finished=False, has_measured_gain=True)
+
+    def lower_auc(trainer, step):
+        validation = create_validation(trainer, step)
+        return replace(validation, auc=validation.auc - 0.005)
+
+    create_validation = BoostingTrainer._create_validation
+    monkeypatch.setattr("fedauc.training.boosting.trainer.apply_sums", omit_rules)
+    monkeypatch.setattr(BoostingTrainer, "_create_validation", lower_auc)
+    results = run_rounds(consortium, create_settings(), evaluation_interval=999)
+    assert any(result.snapshot.increment_count > 30 for result in results)
 
 
 def test_job_keeps_the_network_alone_if_the_rules_do_harm(consortium):

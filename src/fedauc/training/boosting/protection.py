@@ -30,8 +30,15 @@ from fedauc.training.holdout.chunks import ClassRows
 from fedauc.training.leader.participation import Participation
 from fedauc.training.leader.planner import MAX_SCORE_QUANTILES, MAX_SUM_NORM_RATIO
 from fedauc.training.leader.rotation_planner import BOOSTING_POLICY
-from fedauc.training.leader.sum_planner import PlannedSum, PlannerState, SumPlanner, SumRules
+from fedauc.training.leader.sum_planner import (
+    NEGLIGIBLE_SHARE,
+    PlannedSum,
+    PlannerState,
+    SumPlanner,
+    SumRules,
+)
 from fedauc.training.member.shared_scores import hide_scores
+from fedauc.trees.missing_rows import StepMeans
 from fedauc.trees.request import RoundRequest, decode_request, encode_request
 from fedauc.trees.rows import ScoredRows
 
@@ -170,7 +177,9 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         masses = tuple(compute_class_masses(request, step_means).tolist())
         support_error = estimate_support_error(request, problem.step_rows)
         values = create_histogram_vectors(request, step_means, support_error, generator)
-        summary = StepSummary([], support_error, masses, request.fold_index is not None)
+        deviations = self.compute_noise_norms(problem.broadcast) / request.length**0.5 / masses
+        variances = np.outer(deviations**2, np.einsum("kn,kn->k", values, values)).tolist()
+        summary = StepSummary([], support_error, masses, request.fold_index is not None, variances)
         self.screening.record_step_means(step_means, summary)
         vectors, broadcast = (
             quantize_vectors(values, RANDOM_VECTOR_COUNT, generator),
@@ -195,6 +204,11 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
             variances += np.square(noise.compute_mean_deviations(effective_counts))
         deviations = member_share * np.sqrt(variances) * row_counts
         return ClassMeans(values.astype(np.float32), row_counts, tuple(deviations.tolist()))
+
+    def create_step_means(self, problem: BoostingProblem) -> StepMeans:
+        shares = self.participation.compute_missing_shares(self._usual_rows)
+        member_share = self.weigh_sources(problem.broadcast.sum_noise)[0]
+        return StepMeans(problem.step_means, member_share, shares * (shares > NEGLIGIBLE_SHARE))
 
     def limit_histograms(
         self, step_rows: Sequence[ScoredRows], histograms: NDArray[np.float64]
