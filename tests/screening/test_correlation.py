@@ -10,8 +10,10 @@ from fedauc.screening.correlation import (
 )
 from fedauc.screening.findings import EVIDENCE_KEY
 from fedauc.screening.histograms import INHERITED_KEY, screen_histograms
-from fedauc.screening.interface import CELLS, LEAVES, MASS_INDEX
+from fedauc.screening.interface import CELLS, LEAVES, MASS_INDEX, SUPPORT
 from fedauc.screening.messages import UPDATE_DTYPE, ScreeningRequest, StepSummary
+from fedauc.screening.pattern_allowance import ALLOWANCE_KEY
+from fedauc.screening.pattern_allowance import ROUND_COUNT as EXEMPT_ROUND_COUNT
 
 MEMBER_COUNT, HOSTILE_COUNT, ROUND_COUNT = 100, 6, 60
 VECTOR_COUNT = MASS_INDEX + 1
@@ -51,7 +53,7 @@ def screen_rounds(seed, draw_offsets=None, part=CELLS, hostile_share=0.15, drift
     shares[:HOSTILE_COUNT] = hostile_share / HOSTILE_COUNT
     updates["class_weights"] = 100_000 * shares[:, None]
     updates["group_indexes"] = np.arange(2 * MEMBER_COUNT).reshape(-1, 2)
-    keys = "gradients", "noise", EVIDENCE_KEY, INHERITED_KEY, *CORRELATION_PARTS
+    keys = "gradients", "noise", EVIDENCE_KEY, INHERITED_KEY, ALLOWANCE_KEY, *CORRELATION_PARTS
     penalties, multipliers, net_offsets = dict.fromkeys(keys, bytes(MEMBER_COUNT)), [], []
     for round_index in range(ROUND_COUNT):
         rows = 0.3 * generator.normal(size=VECTOR_COUNT)
@@ -97,6 +99,45 @@ def test_net_offset_is_bounded_for_any_division_among_members(draw_offsets, part
         assert multipliers[:, HOSTILE_COUNT:].mean() > 0.98
 
 
+def draw_lasting_offsets(generator, round_index):
+    return np.full((HOSTILE_COUNT, VECTOR_COUNT), 1.5)
+
+
+def draw_weak_offsets(generator, round_index):
+    return 0.3 * draw_shared_offsets(generator, round_index)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("draw_offsets", "part"), [(draw_weak_offsets, CELLS), (draw_lasting_offsets, SUPPORT)]
+)
+def test_large_set_loses_its_weight_although_the_step_rows_error_hides_it(draw_offsets, part, seed):
+    multipliers, _ = screen_rounds(seed, draw_offsets, part, hostile_share=0.3, drift=0.5)
+    assert multipliers[20:, :HOSTILE_COUNT].mean() < 0.35
+    assert multipliers[:, HOSTILE_COUNT:].mean() > 0.98
+
+
+def create_pattern_offsets(round_count):
+    """Member 0 differs in the leaves and in the support for `round_count` rounds."""
+
+    def draw_offsets(generator, round_index):
+        offsets = np.zeros((HOSTILE_COUNT, VECTOR_COUNT))
+        offsets[0, LEAVES], offsets[0, SUPPORT] = 1.5 * generator.choice([-1, 1], 4), 7
+        return offsets * (round_index < round_count)
+
+    return draw_offsets
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_member_whose_offset_supports_the_proposed_values_is_exempt_for_a_limited_time(seed):
+    brief, lasting = (
+        screen_rounds(seed, create_pattern_offsets(count), slice(MASS_INDEX), 0.5)[0][:, 0]
+        for count in (EXEMPT_ROUND_COUNT - 2, ROUND_COUNT)
+    )
+    assert brief[: EXEMPT_ROUND_COUNT + 4].min() == 1
+    assert lasting[2 * EXEMPT_ROUND_COUNT :].mean() < 0.35
+
+
 def draw_single_offsets(generator, round_index):
     return 2 * np.eye(HOSTILE_COUNT)[:, :1] * generator.normal(size=VECTOR_COUNT)
 
@@ -130,3 +171,37 @@ def test_honest_members_keep_their_weight_however_far_the_step_rows_differ(seed,
     multipliers, _ = screen_rounds(seed, drift=drift)
     assert multipliers.mean() > 0.99
     assert multipliers.min() > 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_large_member_with_a_low_mass_keeps_its_weight_in_a_noisy_sum(seed):
+    """Its noise follows its rows, so it is a larger part of the sum's noise than of its mass."""
+    generator, weights = np.random.default_rng(seed), np.ones((MEMBER_COUNT, 2))
+    weights[0, 0], deviation = 0.3 * MEMBER_COUNT, 10 * STEP_DEVIATION
+    deviations = deviation * np.sqrt(weights.sum(axis=0) / weights) * (1, 0)
+    penalties = {key: np.zeros(MEMBER_COUNT, np.uint8) for key in CORRELATION_PARTS}
+    variances = np.outer([deviation**2, 0], np.ones(VECTOR_COUNT)).tolist()
+    step = StepSummary(
+        np.zeros((2, VECTOR_COUNT)).tolist(), STEP_DEVIATION, (1e3, 1e3), False, variances
+    )
+    for _ in range(ROUND_COUNT):
+        products = (
+            1e3 * deviations[..., None] * generator.normal(size=(*weights.shape, VECTOR_COUNT))
+        )
+        products[..., MASS_INDEX], products[0, 0, MASS_INDEX] = 1e3, 0
+        inputs = CorrelationInputs(
+            products, weights, 1e3 * deviations[..., None].repeat(3, 2), step
+        )
+        assert update_correlation_factors(penalties, inputs, np.ones(MEMBER_COUNT))[0] == 1
+
+
+def test_one_round_does_not_lower_a_member_with_a_small_effect():
+    generator, weights = np.random.default_rng(0), np.ones((1000, 2))
+    products = np.zeros((1000, 2, VECTOR_COUNT))
+    step_products = generator.normal(0, STEP_DEVIATION, (2, VECTOR_COUNT))
+    products[:5, 0] = -1000 * 0.02 * (step_products[0] - step_products[1])
+    products[..., MASS_INDEX] = 1
+    penalties = {key: np.zeros(1000, np.uint8) for key in CORRELATION_PARTS}
+    step = StepSummary(step_products.tolist(), STEP_DEVIATION)
+    inputs = CorrelationInputs(products, weights, np.full((1000, 2, 3), 0.1), step)
+    assert update_correlation_factors(penalties, inputs, np.ones(1000)).min() == 1

@@ -252,6 +252,25 @@ def test_lasting_excess_along_the_proposed_values_needs_the_step_rows_confirmati
     assert np.mean(list(run_stage_rounds(1, cell_offset=3 * offset))) < 0.1
 
 
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("is_confirmed", [True, False])
+def test_member_keeps_its_weight_only_if_the_step_rows_have_its_unusual_cells(is_confirmed, seed):
+    generator, updates = np.random.default_rng(seed), np.zeros(20, UPDATE_DTYPE)
+    updates["class_weights"], updates["group_indexes"] = 1000, np.arange(40).reshape(20, 2)
+    penalties = dict.fromkeys(["gradients", "noise", EVIDENCE_KEY, INHERITED_KEY], bytes(20))
+    multipliers = []
+    for _ in range(20):
+        products = 200 * generator.normal(size=VECTOR_COUNT)
+        products = products + generator.normal(size=(20, 2, VECTOR_COUNT))
+        products[0, 0, CELLS] += 30 * generator.normal(size=CELLS.stop)
+        step = StepSummary(products[0 if is_confirmed else 1 :].mean(axis=0).tolist(), 1.0)
+        request = ScreeningRequest(updates.tobytes(), penalties, None, False, True, step)
+        reply = screen_histograms(request, products)
+        penalties = reply.penalties
+        multipliers.append(reply.multipliers[0] / 16)
+    assert np.mean(multipliers) > 0.75 if is_confirmed else np.mean(multipliers) < 0.2
+
+
 def test_noise_penalty_lowers_a_weight_in_the_first_boosting_rounds():
     state = msgspec.msgpack.encode(ScreeningState(penalties={"noise": bytes([0, 8, 16, 44])}))
     data = create_boosting_state(state, np.array([0, 0.5, 0.75, 1]), [])

@@ -21,14 +21,16 @@ from fedauc.screening.cohort import Vector
 from fedauc.screening.confirmation import compute_confirmed_shares
 from fedauc.screening.correlation import (
     CORRELATION_PARTS,
+    VECTOR_PARTS,
     CorrelationInputs,
     update_correlation_factors,
 )
 from fedauc.screening.findings import EVIDENCE_KEY, record_evidence
-from fedauc.screening.interface import CELLS, LEAVES, MULTIPLIER_DENOMINATOR, SUPPORT
+from fedauc.screening.interface import CELLS, MULTIPLIER_DENOMINATOR, SUPPORT
 from fedauc.screening.messages import UPDATE_DTYPE, ScreeningReply, ScreeningRequest
 from fedauc.screening.noise import NoiseScreen
 from fedauc.screening.norm import NormScreen
+from fedauc.screening.pattern_allowance import ALLOWANCE_KEY, select_exempt_update
 from fedauc.screening.vectors import TINY
 
 # Of the 16ths of each member's weight that the network stage removed, among the penalties.
@@ -66,9 +68,16 @@ def screen_histograms(request: ScreeningRequest, products: Vector) -> ScreeningR
     if NoiseScreen.name in states:
         multipliers *= compute_alignment_factors(states[NoiseScreen.name])
     terms = _measure_terms(updates, products, multipliers)
+    inputs, is_exempt = None, np.zeros(len(updates), np.bool_)
+    if request.step and CORRELATION_PARTS.keys() <= states.keys():
+        class_weights = updates["class_weights"]
+        inputs = CorrelationInputs(products, class_weights, terms.typical_norms, request.step)
+    if inputs and ALLOWANCE_KEY in states:
+        is_exempt = select_exempt_update(states[ALLOWANCE_KEY], inputs, multipliers)
     if NormScreen.name in states:
-        ratios = _compute_ratios(terms, True).max(axis=1)
-        excesses = _spend_credits(states[NormScreen.name], ratios)
+        ratios = _compute_ratios(terms, True)
+        ratios[is_exempt, -1] = 0
+        excesses = _spend_credits(states[NormScreen.name], ratios.max(axis=1))
         multipliers /= excesses.clip(1) * (excesses / MAX_CLIPPED_EXCESS).clip(1)
         floors[LEAST_MULTIPLIER * excesses > 1] = 0  # Even the least multiplier would exceed it.
     costs = is_restorable * (1 - multipliers) * _compute_costs(terms)
@@ -83,10 +92,8 @@ def screen_histograms(request: ScreeningRequest, products: Vector) -> ScreeningR
         is_lowered = ~is_restored & (confirmed_shares == 0)
         reasons = _record_findings(terms, states[EVIDENCE_KEY], is_lowered)
     multipliers = multipliers.clip(floors)
-    if request.step and CORRELATION_PARTS.keys() <= states.keys():
-        class_weights = updates["class_weights"]
-        inputs = CorrelationInputs(products, class_weights, terms.typical_norms, request.step)
-        multipliers *= update_correlation_factors(states, inputs, multipliers)
+    if inputs:
+        multipliers *= update_correlation_factors(states, inputs, multipliers, is_exempt)
     numerators = np.rint(MULTIPLIER_DENOMINATOR * multipliers).astype(np.uint8)
     for has_class in updates["class_weights"].T > 0:
         if not numerators[has_class].any():  # No decision empties a class.
@@ -186,5 +193,5 @@ def _compute_median(values: Vector, votes: Vector) -> Vector:
 
 def _compute_distances(residuals: Vector) -> Vector:
     """Return the norm of each part of the vectors, as the last axis."""
-    squares = [np.square(residuals[..., part]).mean(axis=-1) for part in (CELLS, LEAVES, SUPPORT)]
+    squares = [np.square(residuals[..., part]).mean(axis=-1) for part in VECTOR_PARTS]
     return np.asarray(np.sqrt(np.stack(squares, axis=-1)))
