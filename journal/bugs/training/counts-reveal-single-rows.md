@@ -53,3 +53,5 @@ So the noise hides an attacker little more. The first attack exceeded the margin
   They would protect the smaller jobs too, but a warm start inherits no columns today, and cold starts and trials would still count.
 
 **Tests:** the last two of `tests/training/contract/test_histogram_noise.py`. The first fails without the rule.
+It first landed failing, with an AUC of .754 against the limit of .75: the expected failure's statistic had only 16 buckets with one row, and so an error of about .07.
+Both tests now use the errors of all 61,216 buckets with at most one row, with the same limit.
