@@ -87,12 +87,26 @@ Only the newest ancestor's note is required. Requiring all would stop a member w
 | Noise of 2 rows on each bin | Rejected: an AUC error of 0.005 with 30,000 fraud rows |
 | Each row enters one evaluation | Rejected without a run. It forbids `--by` after a plain evaluation |
 | Sums: disjoint sets of atoms that span the new sum | Chosen. It isolated no member and under 32 rows in none of 1,500 random sequences |
-| Fail an evaluation in which only one member has rows | Built and removed. A bank that is first with its new day could not be evaluated at all, as a tester's script showed |
+| Fail an evaluation in which only one member has rows | Built and removed, because a bank that is first with its new day could not be evaluated. [Later restored](../bugs/evaluation/one-member-alone.md) |
 | Segments: compare three remainders with each earlier evaluation | 7 of 150 random sequences isolated under 32 rows. So did 5 of 60 under the like rule for amounts |
 | **Segments and amounts: compare all unions of parts** | Chosen. 3 of 2,000 sequences of segments still did, and none of 600 of amounts |
 
 The sequences are those of `tests/evaluation/test_disclosure.py`, from seed 1000 for the chosen rules. They have one segment with 32 rows on each day. Without that, the first rule failed in about one of ten,
 partly because a segment nearly equalled a day. No rule on counts can see that without withholding most segments.
+
+## Three hundred members
+
+`card_window` ran on three replica processes, with its 300 members in three more. A job of 10 rounds trained on 29 days, and the evaluations had the last day. Each row is one run on a busy machine.
+
+| The members' files; options | Seconds | Rows: fraud; legitimate | Largest AUC error against scikit-learn |
+|---|---|---|---|
+| One new file each | 9 | 33,359; 166,677 | 7e-7 |
+| The same; 8 segments | 8 | The same | 7e-6 |
+| The same; 32 segments | 7 | Not printed | 2e-5 |
+| A third rewrote their only file; 8 segments | 14 | 33,359; 396,335 | 5e-6 |
+
+In the other rows than the third, every member's row counts and every threshold's rates were compared too, and were exact. In the last, the untrained rows include the old rows that a member had not sampled, which the check took from its note.
+They changed the AUC by 0.003 against the new day alone, and raised the warning about ceilings. A note of all IDs would take 1.4 GB at the largest bank, so the manual advises a new file per day.
 
 ## Limits
 

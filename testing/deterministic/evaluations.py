@@ -9,6 +9,7 @@ import numpy as np
 
 from fedauc.evaluation.counts import count_rows
 from fedauc.evaluation.figures import compute_figures
+from fedauc.evaluation.holders import ABSENCE_BIN
 from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask, Layout
 from fedauc.protocol.member_messages import Assignment, RoundModel
 from fedauc.protocol.operator_messages import Job, SubmitEvaluation
@@ -62,9 +63,18 @@ class EvaluationWorkload(SystemWorkload):
     def _is_expected_failure(self, job: Job) -> bool:
         """A result must be refused if only one member's rows differ from an earlier result's.
 
-        That is expected if the earlier result excluded the member, or it lacks one job's task.
+        That is expected if the earlier result excluded the member, or it lacks one job's task. So
+        is the refusal of a class that one honest member has alone. The last member is hostile.
         """
         answers = {key[:2] for key in self._updates}
+        for class_index, class_name in enumerate(CLASS_NAMES):
+            names = [
+                item.name
+                for index, item in enumerate(self._consortium.enrollments[:-1])
+                if (job.job_id, index) in answers and (item.row_ceilings or (1, 1))[class_index]
+            ]
+            if len(names) == 1 and job.reason.startswith(f"only {names[0]} has {class_name} rows"):
+                return True
         records = (decode_record(entry.data) for entry in self._cluster.checker.committed)
         ceilings = {item.name: item.row_ceilings for item in self._consortium.enrollments}
         return any(
@@ -121,5 +131,6 @@ def _is_sum_of_updates(record: EvaluationCommitted, layout: Layout) -> bool:
         counted = result.members[update.member_index].row_counts
         counts = count_member_rows(layout, update.member_index, update.row_counts)
         histograms += get_counts(layout, counts).histograms * np.sign(counted)[:, None]  # type: ignore[arg-type]
+    histograms[:, ABSENCE_BIN] = 0
     expected = compute_figures(layout, histograms)
     return (result.auc, result.fraud_row_count) == (expected.auc, expected.fraud_row_count)

@@ -28,7 +28,7 @@ def test_checker_detects_a_result_with_other_rows(monkeypatch):
 
 def test_refinement_that_differs_by_few_rows_is_not_opened(monkeypatch):
     def is_refined(layout):
-        return layout.bin_count > SPACED_EDGE_COUNT + 1 + len(layout.thresholds)
+        return layout.bin_count > SPACED_EDGE_COUNT + 2 + len(layout.thresholds)
 
     def omit_one_row(layout, member_index, row_counts):
         positive, negative = row_counts

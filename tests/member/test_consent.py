@@ -15,7 +15,14 @@ from fedauc.data.features.split import SplitRule
 from fedauc.deployment.config import ReplicaAddress, load_member_config
 from fedauc.deployment.provisioning import create_deployment, enroll_members
 from fedauc.member import member as member_module
-from fedauc.member.consent import CONSENT_FILE, Consent, ConsentError, load_consent, save_consent
+from fedauc.member.consent import (
+    CONSENT_FILE,
+    Consent,
+    ConsentError,
+    load_consent,
+    modify_consent,
+    save_consent,
+)
 from fedauc.protocol.compressed_spec import InvalidSpecError
 from fedauc.protocol.member_messages import (
     Assignment,
@@ -36,6 +43,17 @@ def is_accepted(bank, label="label"):
     except ConsentError:
         return False
     return True
+
+
+def test_consent_that_root_adds_belongs_to_the_owner_of_the_directory(tmp_path, monkeypatch):
+    create_deployment(tmp_path, [ReplicaAddress("127.0.0.1", 1, 2, 3)])
+    enroll_members(tmp_path, [("bank", None)])
+    config, owned_paths = load_member_config(tmp_path / "members/bank"), []
+    config.model_name = "mule"
+    monkeypatch.setattr(os, "geteuid", lambda: 0)
+    monkeypatch.setattr(os, "chown", lambda path, *_, **__: owned_paths.append(path.name))
+    modify_consent(config, lambda _: Consent(label="label"))
+    assert owned_paths == ["models", "mule", CONSENT_FILE]
 
 
 @pytest.fixture

@@ -22,5 +22,7 @@ Six days of the true rows of `card_window` gave no exclusion and no warning, als
 **What no rule can do.** A hostile member can send exactly what an honest one with a broken feed sends. So a result cannot both equal the pooled figure for all honest inputs and change by less than the members' shares.
 The worst seed's members hold 19% and 17% of the classes. The recall at 0.1% still changes by .32, because 0.1% of the legitimate rows set its threshold, and one member of 300 has more.
 
-**Cost.** An honest bank with over twice its usual share of the fraud, which the model misses, can be left out with a warning. The screener sees a coarse distribution of each group's scores.
+With real replicas and 300 members, 15 of which had false files of five times their share, the AUC changed by 0.026 for a random 15, and by 0.0007 for 15 with 22% of the fraud ceilings. Both results had the warning.
+
+**Cost.** A left-out member takes the small members of its groups with it, as an invalid one does. An honest bank with over twice its usual share of the fraud, which the model misses, can be left out with a warning. The screener sees a coarse distribution of each group's scores.
 The vectors are 80 instead of 64. Eight random sets had to go, because 88 vectors of the largest layout exceed a message of 32 MiB. Under 20 members, nobody is limited.

@@ -16,4 +16,4 @@ Misses of any AUC's bound, for clustered scores. In half of the last column's se
 
 A wrong guess: that the number of bins was the limit. Under 900 edges mattered. The limit was how fast the bins narrow, for clusters that are a millionth of a bin wide. No seed needed more than six refinements.
 
-**Cost.** A member of 0.5.0 declines a count in which the segments have their own edges. The result then lacks it, or is the previous count's if the quorum fails.
+**Cost.** A member of 0.5.0 declines a count in which the segments have their own edges. The result is then the previous count's.

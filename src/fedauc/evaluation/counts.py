@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.evaluation.holders import mark_absences
 from fedauc.evaluation.layout import (
     AMOUNT_LIMB_BITS,
     AMOUNT_LIMB_COUNT,
@@ -77,6 +78,8 @@ def count_row_parts(
                     amounts[index] += values.sum()
                     counts.amount_row_counts[0, index] += np.count_nonzero(values)
     counts.segment_totals[:] = counts.segments.sum(axis=2)
+    if layout.has_absence_bin:
+        mark_absences(counts)
     counts.amounts[0] = list(map(_split_limbs, amounts))
     positive, negative = sizes.sum(axis=0).tolist()
     return CountUpdate(

@@ -5,14 +5,15 @@ Evaluations of the same weights in which each member has the same row count are 
 same rows, and share one division.
 
 Invariant: no part has under `min_sum_rows` rows, and no difference between the parts of two
-divisions has, unless it is empty. The exceptions are the bins of an opened histogram, and the row
-counts of segments and amounts, which only the leader learns. `differences` covers the whole sums,
-and `sketches` the differences that row counts do not show.
+divisions has, unless it is empty. No segment or remainder is one member's, unless its class is.
+The exceptions are the bins of an opened histogram, and the row counts of segments and amounts,
+which only the leader learns. `differences` covers the whole sums, and `sketches` the differences
+that row counts do not show.
 """
 
 import math
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import compress, pairwise
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -96,15 +97,25 @@ class OpeningHistory:
 
 
 def select_opened_counts(
-    layout: Layout, sums: CountVectors, min_sum_rows: int, openings: Openings | None = None
+    layout: Layout,
+    sums: CountVectors,
+    min_sum_rows: int,
+    openings: Openings | None = None,
+    is_shared: NDArray[np.bool_] | None = None,
 ) -> CountVectors:
-    """Return which counts to open. `sums` needs the always opened ones, and `amount_row_counts`."""
+    """Return which counts to open. `sums` needs the always opened ones, and `amount_row_counts`.
+
+    `is_shared` is [2, 1 + segment_count]: whether several members have rows in no segment, and in
+    each segment. It defaults to true.
+    """
     openings = openings or Openings(layout.settings.segment_values)
     is_opened = CountVectors(layout, np.zeros((2, layout.length), np.bool_))
     is_opened.values[:, : layout.open_length] = True
     for index, totals in enumerate(sums.segment_totals.tolist()):
         sizes, total = dict(zip(openings.keys, totals, strict=True)), sums.histograms[index].sum()
-        keys = _select_segments(sizes, total, openings.segments[index], min_sum_rows)
+        parts = [None, *openings.keys]
+        shared = set(parts if is_shared is None else compress(parts, is_shared[index]))
+        keys = _select_segments(sizes, total, openings.segments[index], min_sum_rows, shared)
         is_opened.segments[index, [key in keys for key in openings.keys]] = True
     if layout.settings.weight_column:
         is_opened.amounts[0, _select_amounts(layout, sums, openings.amounts, min_sum_rows)] = True
@@ -112,8 +123,13 @@ def select_opened_counts(
 
 
 def _select_segments(
-    sizes: Segments, total: int, earlier: Sequence[tuple[int, Segments]], min_sum_rows: int
+    sizes: Segments,
+    total: int,
+    earlier: Sequence[tuple[int, Segments]],
+    min_sum_rows: int,
+    shared_keys: set[SegmentKey | None],
 ) -> Segments:
+    """`shared_keys` are the parts that several members hold. None is the part in no segment."""
     (_, known), *others = earlier
 
     def list_own_parts(opened: Segments, row_count: int, other: Segments) -> list[int]:
@@ -121,7 +137,9 @@ def _select_segments(
         return [*own_sizes, row_count - sum(opened.values())]
 
     def is_safe(opened: Segments) -> bool:
-        return not _is_small(total - sum(opened.values()), min_sum_rows) and all(
+        if (remainder := total - sum(opened.values())) and shared_keys <= opened.keys():
+            return False  # The remainder may be one member's.
+        return not _is_small(remainder, min_sum_rows) and all(
             _can_subtract_parts(
                 list_own_parts(opened, total, other),
                 list_own_parts(other, other_total, opened),
@@ -133,7 +151,7 @@ def _select_segments(
     added = {
         key: size
         for key, size in sizes.items()
-        if size >= min_sum_rows and key not in known
+        if size >= min_sum_rows and key not in known and key in shared_keys
         if not any(
             _is_small(size - other[key], min_sum_rows) for _, other in others if key in other
         )

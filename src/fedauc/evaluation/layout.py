@@ -45,6 +45,7 @@ class Layout(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     edges: bytes  # Ascending float32 values.
     thresholds: list[Threshold]
     segment_edges: tuple[bytes, ...] = ()  # If set, each segment has its own, as many as `edges`.
+    has_absence_bin: bool = False  # See `holders.py`.
 
     @property
     def bin_count(self) -> int:

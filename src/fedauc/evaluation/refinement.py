@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedauc.evaluation.holders import add_absence_bin
 from fedauc.evaluation.layout import CountVectors, Layout, convert_from_ranks
 
 MAX_AUC_ERROR = 2e-4
@@ -36,11 +37,16 @@ def refine_layout(
 
     Return None if the AUC of all rows, and that of each opened segment, is accurate enough.
     """
+    refined = _divide_bins(layout, sums, first_layout) if number <= MAX_REFINEMENT_COUNT else None
+    return add_absence_bin(refined) if refined and layout.has_absence_bin else refined
+
+
+def _divide_bins(layout: Layout, sums: CountVectors, first_layout: Layout) -> Layout | None:
     histograms = np.concatenate([sums.histograms[:, None], sums.segments], axis=1)
     layouts = [layout, *layout.segment_layouts]
     errors = np.array([compute_tie_errors(x, histograms[:, i]) for i, x in enumerate(layouts)])
     errors[errors.sum(axis=1) <= MAX_AUC_ERROR] = 0
-    if number > MAX_REFINEMENT_COUNT or not errors.any():
+    if not errors.any():
         return None
     for row in errors:  # The bins with the smallest errors may keep a quarter of the limit.
         order = row.argsort(kind="stable")
@@ -50,7 +56,7 @@ def refine_layout(
         """Return edges for those histograms, and the largest error that their bins would add."""
         ranks = layouts[indexes][0].edge_ranks
         kept = np.union1d(first_layout.edge_ranks, ranks[_mark_edges(histograms[:, indexes])])
-        free_count = MAX_CELL_COUNT // len(layouts) + 1 - len(kept)
+        free_count = MAX_CELL_COUNT // len(layouts) - len(kept)
         edge_count = min(int(ADDED_EDGE_SHARE * free_count), MAX_ADDED_EDGE_COUNT)
         counts = _allocate_edges(errors[indexes].max(axis=0), edge_count)
         parts = [

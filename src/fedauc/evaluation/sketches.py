@@ -34,7 +34,8 @@ def screen_histograms(
     The first histogram of a class is that of all rows. `earlier` ends with the newest result.
     """
     histograms = np.concatenate([sums.histograms[:, None], sums.segments], axis=1)
-    signs = _create_signs(first_layout.bin_count)
+    first_ranks = np.unique(first_layout.edge_ranks)[1:]  # Without the bin of `holders`.
+    signs = _create_signs(len(first_ranks))
     sketches = np.zeros((*histograms.shape[:2], SKETCH_LENGTH), np.int64)
     is_withheld = np.zeros(histograms.shape[:2], np.bool_)
     stored = [np.frombuffer(data, "<i4").reshape(2, -1, SKETCH_LENGTH) for data in earlier if data]
@@ -43,8 +44,8 @@ def screen_histograms(
         segments = [sketch for item in stored for sketch in item[class_index, 1:]]
         known = totals + _list_newest(segments, MAX_SEGMENT_COUNT)
         for index, own_layout in enumerate([layout, *layout.segment_layouts]):
-            bins = first_layout.edge_ranks[1:].searchsorted(own_layout.edge_ranks[1:])
-            counts = np.bincount(bins, histograms[class_index, index], first_layout.bin_count)
+            bins = first_ranks.searchsorted(own_layout.edge_ranks[1:])
+            counts = np.bincount(bins, histograms[class_index, index], len(first_ranks))
             sketch = (counts @ signs).astype(np.int64)
             if counts.any() and counts.sum() ** 2 >= MIN_EFFECTIVE_BIN_COUNT * (counts @ counts):
                 row_count = _estimate_smallest_difference(sketch, known)

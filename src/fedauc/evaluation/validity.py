@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.metrics import Metrics
+from fedauc.evaluation.holders import write_absences
 from fedauc.evaluation.influence import (
     MIN_REPORTED_DEVIATION,
     QUANTILE_COUNT,
@@ -91,6 +92,8 @@ def create_vectors(layout: Layout, metrics: Metrics, generator: np.random.Genera
     cells[:] = _draw_sets(cells.shape, generator)
     last_bins = layout.find_bins(draw_quantile_scores(metrics, generator).ravel())
     CountVectors(layout, tails).histograms[:] = np.arange(layout.bin_count) > last_bins[:, None]
+    if layout.has_absence_bin:
+        write_absences(CountVectors(layout, matrix), 0)
     return Vectors(matrix.tobytes(), [1.0] * vector_count, RANGE_VECTOR_COUNT)
 
 

@@ -7,7 +7,9 @@ nothing. The file is read before each attempt to join a job, so an edit needs no
 """
 
 import fcntl
+import os
 from collections.abc import Callable, Iterable, Sequence
+from itertools import takewhile
 from pathlib import Path
 from typing import Literal
 
@@ -165,7 +167,12 @@ def modify_consent(config: MemberConfig, modify: Callable[[Consent], Consent]) -
         previous = load_consent(directory)
         consent = modify(previous)
         if consent != previous:
+            path = directory / CONSENT_FILE
+            new_paths = list(takewhile(lambda item: not item.exists(), [path, *path.parents]))
             save_consent(directory, consent)
+            for new_path in reversed(new_paths) if os.geteuid() == 0 else ():
+                owner = new_path.parent.stat()  # The service's user must be able to write them.
+                os.chown(new_path, owner.st_uid, owner.st_gid, follow_symlinks=False)
         return consent
 
 

@@ -199,3 +199,9 @@ def test_commands_print_segments_and_the_column(scored, tmp_path):
     assert line.split()[1] == str(north.fraud_row_count) and "(empty)" in text
     assert line.split()[-1] == f"{north.thresholds[0].weighted_recall:.3f}"
     assert "The first model is better." in run_command("compare", "column:own_score", "model")
+
+
+def test_own_scores_beyond_float32_have_the_auc_of_their_order(scored):
+    table = set_column(BANK_TABLE, "own_score", scores := 1e300 * scored[1].astype(float))
+    result = compare_models(scored[0], "column:own_score", table, all_rows=True)
+    assert result.second.auc.value == pytest.approx(roc_auc_score(LABELS, scores))

@@ -82,6 +82,7 @@ def test_requests_without_a_result_change_no_model(cluster):
         (["--version", 99], "version 99 does not exist"),
         (["--by", "amount"], "list them with --value"),
         (["--by", "desk", "--value", "1", "--value", "1.0"], "spellings of one value"),
+        (["--by", "desk", "--value", "\udcff"], "is not valid Unicode"),
     ]:
         result = cluster.run_command("job", "evaluate", *arguments)
         assert result.returncode == 1 and expected in result.stderr, result.stderr
@@ -118,6 +119,8 @@ def test_result_equals_that_of_the_pooled_new_rows(cluster, first_day):
             assert figures["auc"] == pytest.approx(expected, abs=2e-4)
     assert {figures["auc"] is None for figures in result["segments"].values()} == {True, False}
 
+    statuses = [item.status for item in cluster.client.get_job_report(result["job_id"]).members]
+    assert sorted(statuses) == ["empty", *["participated"] * (MEMBER_COUNT - 1)]
     text = cluster.run_command("job", "report", result["job_id"]).stdout
     assert f"AUC {result['auc']:.4f}" in text and "bank_4: has no row that did not train" in text
     record_path = cluster.directory / f"members/bank_0/records/job-{result['job_id']:06d}.jsonl"
@@ -147,6 +150,13 @@ def test_difference_of_one_member_is_not_opened(cluster, first_day):
     pq.write_table(pa.concat_tables(tables), source / "day_1.parquet")
     with pytest.raises(JobError, match="could reveal the rows of bank_4"):
         evaluate(cluster.client)
+
+
+def test_result_of_one_member_is_not_opened(cluster, first_day):
+    for source in list(cluster.new_days)[1:-1]:
+        (source / "day_1.parquet").unlink()
+    with pytest.raises(JobError, match="only bank_0 has fraud rows that did not train version 1"):
+        evaluate(cluster.client, 1)
 
 
 def test_one_exchanged_row_is_not_opened(cluster, first_day):
@@ -226,6 +236,16 @@ def test_segment_that_would_leave_one_row_beside_an_earlier_one_is_withheld(clus
         for value in "01"
     ]
     assert counts[0] >= 32 and counts[1] is None
+
+
+def test_segment_of_one_member_is_withheld(cluster, first_day):
+    for index, (source, (table, _)) in enumerate(list(cluster.new_days.items())[:-1]):
+        desks = pa.array(np.arange(len(table)) % 2 if index else np.full(len(table), 2))
+        table = table.drop_columns("desk").append_column("desk", desks)
+        pq.write_table(table, source / "day_1.parquet")
+    segments = evaluate(cluster.client, 1, by="desk", values=["0", "1", "2"]).segments
+    is_opened = [segments[value].legitimate_row_count is not None for value in "012"]
+    assert sorted(is_opened[:2]) == [False, True] and not is_opened[2]
 
 
 def test_analyst_may_evaluate_and_auditor_may_read(cluster, first_day):

@@ -26,6 +26,9 @@ def create_evaluation_settings(
     """`values` default to the categories that the model lists for the column `by`."""
     features = {normalize_column_name(feature.column): feature for feature in spec.features}
     values = [str(value) for value in list_names(values)]
+    for text in filter(None, [by, weight_column, *values]):
+        if text != text.encode(errors="replace").decode():
+            raise RequestError(f"{text!a} is not valid Unicode")
     if values and not by:
         raise RequestError("segment values need the column `by`")
     if by and (feature := features.get(normalize_column_name(by))):

@@ -63,7 +63,11 @@ class EvaluatedColumns:
         return np.concatenate(self._weights) if self.weight_column else None
 
     def get_scores(self) -> Numbers:
-        return np.concatenate(self._scores)
+        """Scores beyond float32 would overflow the metrics, so their ranks replace them."""
+        scores = np.concatenate(self._scores)
+        if np.abs(scores).max(initial=0) > np.finfo(np.float32).max:
+            return np.unique(scores, return_inverse=True)[1].astype(np.float64)
+        return scores
 
     def split_segments(self, is_kept: Mask) -> dict[str, NDArray[np.intp]]:
         """Return the indexes of the kept rows by segment, from the largest segment."""

@@ -8,6 +8,7 @@ import msgspec
 
 from fedauc.coordinator.api.boosting_outcome import BoostingTracker
 from fedauc.coordinator.api.job_margin import describe_margin
+from fedauc.evaluation.result import MemberCounts
 from fedauc.protocol.data_report import MAX_FINDING_COUNT
 from fedauc.protocol.job_report import JobReport, MemberOutcome
 from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES, Job
@@ -16,6 +17,7 @@ from fedauc.rounds.policy.member_outcomes import MemberOutcomes
 from fedauc.rounds.replica.coordinator import Coordinator
 from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import (
+    EvaluationCommitted,
     JobAborted,
     MembersReported,
     RoundRepeated,
@@ -41,6 +43,7 @@ class _JobReader:
         self.boosting = BoostingTracker()
         self.reference_fraud_row_count, self.has_uncovered_majority = 0, False
         self.used_columns: list[str] = []
+        self.evaluated_members: dict[str, MemberCounts] = {}  # By name.
         self.report: asyncio.Future[JobReport] | None = None  # The newest `create_report`.
 
     def read_next_entry(self) -> None:
@@ -55,6 +58,8 @@ class _JobReader:
             self.outcomes.add_repetition(record)
         elif isinstance(record, JobAborted):
             self.outcomes.add_abort(record)
+        elif isinstance(record, EvaluationCommitted):
+            self.evaluated_members = {member.name: member for member in record.result.members}
         elif isinstance(record, VersionRecord):
             self.outcomes.add_version(record)
             ensemble = b""
@@ -79,6 +84,7 @@ class _JobReader:
                 description, self.reference_fraud_row_count, self.has_uncovered_majority
             )
         outcomes = self.outcomes.list_outcomes(job.is_new_data_expected, set(job.revoked_members))
+        outcomes = [_apply_counts(x, self.evaluated_members.get(x.name)) for x in outcomes]
         return JobReport(
             job=job,
             software_version=description.software_version,
@@ -93,6 +99,14 @@ class _JobReader:
             manual_promotions=[],
             members=limit_outcomes(outcomes),
         )
+
+
+def _apply_counts(outcome: MemberOutcome, counts: MemberCounts | None) -> MemberOutcome:
+    """An evaluation has no version from which the outcome could follow."""
+    if counts is None:
+        return outcome
+    status = "participated" if counts.status == "counted" else counts.status
+    return msgspec.structs.replace(outcome, status=status, detail=counts.detail)
 
 
 class JobReports:

@@ -24,6 +24,12 @@ from fedauc.evaluation.figures import (
     describe_influence,
     describe_margin,
 )
+from fedauc.evaluation.holders import (
+    IGNORABLE_FIELD,
+    find_shared_parts,
+    take_absences,
+    write_absences,
+)
 from fedauc.evaluation.layout import CountVectors, EvaluationTask, Layout
 from fedauc.evaluation.refinement import refine_layout
 from fedauc.evaluation.result import EvaluationResult, MemberCounts
@@ -73,7 +79,9 @@ class Refinement(NamedTuple):
     number: int  # From 1.
 
     def encode_broadcast(self) -> bytes:
-        return msgspec.msgpack.encode(EvaluationTask(self.layout))
+        return msgspec.msgpack.encode(
+            EvaluationTask(self.layout, ignorable_fields=(IGNORABLE_FIELD,))
+        )
 
 
 class CountSum(MaskedSum):
@@ -104,8 +112,13 @@ class CountSum(MaskedSum):
         opened = OpenedSum(self._codec.create_empty_aggregate(0), summaries, reply)
         return opened, self.describe_masking(has_wrapped=False)
 
-    def open_counts(self, openings: Openings) -> Steps[tuple[CountVectors, CountVectors]]:
-        """Return the sum, with zeros where it stays closed, and which of its counts are opened."""
+    def open_counts(
+        self, openings: Openings, holder_counts: Integers
+    ) -> Steps[tuple[CountVectors, CountVectors]]:
+        """Return the sum, with zeros where it stays closed, and which of its counts are opened.
+
+        `holder_counts` has the number of members in each class's sum.
+        """
         layout, length = self._layout, self._layout.open_length
         sums = CountVectors(layout, np.zeros((2, layout.length), np.int64))
         difference = self._own_share[:, :length] - self.get_helper_sum().get_gradients()
@@ -118,8 +131,16 @@ class CountSum(MaskedSum):
             if sums.amount_row_counts[0, -1] >= self._min_sum_rows:
                 is_opened.amount_row_counts[0] = True
                 yield from self._open_withheld_counts(sums, is_opened)
-        is_opened = select_opened_counts(layout, sums, self._min_sum_rows, openings)
+        is_shared = None
+        if layout.has_absence_bin:
+            is_opened = CountVectors(layout, np.zeros((2, layout.length), np.bool_))
+            write_absences(is_opened, 1)
+            yield from self._open_withheld_counts(sums, is_opened)
+            is_shared = find_shared_parts(take_absences(sums), holder_counts)
+        is_opened = select_opened_counts(layout, sums, self._min_sum_rows, openings, is_shared)
         yield from self._open_withheld_counts(sums, is_opened)
+        if layout.has_absence_bin:
+            write_absences(sums, 0)
         return sums, is_opened
 
     def _open_withheld_counts(self, sums: CountVectors, is_opened: CountVectors) -> Steps[None]:
@@ -175,10 +196,7 @@ class EvaluationLeader(EpochLeader):
             record, sums = yield from self._run_round()
         except TrainingError:
             # For example, a small member has left, and a second sum would reveal its scores.
-            active_indexes = set(self._state.list_active_members().values())
-            if not refinement or not active_indexes.issuperset(
-                update.member_index for update in refinement.coarse_record.updates
-            ):
+            if not (refinement and self._can_commit(refinement.coarse_record)):
                 raise
             self._propose_record(refinement.coarse_record)
             return
@@ -187,6 +205,17 @@ class EvaluationLeader(EpochLeader):
             self._start_refinement(Refinement(layout, record, number))
         else:
             self._propose_record(record)
+
+    def _can_commit(self, record: EvaluationCommitted) -> bool:
+        active_indexes = set(self._state.list_active_members().values())
+        return active_indexes.issuperset(update.member_index for update in record.updates)
+
+    def _require_earlier_members(self, members: list[MemberCounts]) -> None:
+        """The previous count states its error, and is better than one that lacks members."""
+        if self._refinement and self._can_commit(record := self._refinement.coarse_record):
+            for old, new in zip(record.result.members, members, strict=True):
+                if any(old.row_counts) and new.status in ("missing", "declined"):
+                    raise TrainingError(f"{new.name} did not count its rows again")
 
     def _read_history(self) -> Steps[None]:
         for job in self._state.list_finished_evaluations():
@@ -229,7 +258,8 @@ class EvaluationLeader(EpochLeader):
         self._require_rows(members)
         self._require_difference(members)  # The screener may have left out some.
         openings = self._history.list_openings({item.name: item.row_counts for item in members})
-        sums, is_opened = yield from self._sum.open_counts(openings)
+        holder_counts = np.count_nonzero([member.row_counts for member in members], axis=0)
+        sums, is_opened = yield from self._sum.open_counts(openings, holder_counts)
         sketches = yield from self._withhold_similar_histograms(sums)
         warning = describe_influence(names, screening.auc_change)
         result = self._create_result(members, sums, is_opened, warning)
@@ -273,6 +303,7 @@ class EvaluationLeader(EpochLeader):
         counts = zip(summaries.member_indexes.tolist(), summaries.row_counts.tolist(), strict=True)
         updates = [UpdateRecord(index, 0, 0, b"", tuple(pair)) for index, pair in counts]
         members = self._list_members(updates, self._planned.row_counts)
+        self._require_earlier_members(members)
         self._require_rows(members, summaries.row_counts.sum(axis=0))
         self._require_difference(members)
         return self._planned
@@ -283,6 +314,7 @@ class EvaluationLeader(EpochLeader):
         if totals.max() > MAX_TOTAL_ROWS:
             raise TrainingError(f"an evaluation counts at most {MAX_TOTAL_ROWS:,} rows of a class")
         if totals.min() >= min_count:
+            self._require_two_holders(members)
             return
         positive, negative = totals if declared is None else declared
         reason = (
@@ -296,6 +328,18 @@ class EvaluationLeader(EpochLeader):
                 names = join_names([member.name for member in others])
                 reason += f"; {status}: {names} ({others[0].name}: {others[0].detail})"
         raise TrainingError(reason)
+
+    def _require_two_holders(self, members: list[MemberCounts]) -> None:
+        """If no other member may have rows of a class, waiting could not hide its holder."""
+        ceilings = [self._job.plan.row_ceilings[index] for index in self._job.members.values()]
+        for index, class_name in enumerate(CLASS_NAMES):
+            names = [member.name for member in members if member.row_counts[index]]
+            if len(names) == 1 and sum(pair is None or pair[index] > 0 for pair in ceilings) > 1:
+                raise TrainingError(
+                    f"only {names[0]} has {class_name} rows that did not train version "
+                    f"{self._layout.settings.version}, so the result would reveal its figures; "
+                    "evaluate again once more members have new rows"
+                )
 
     def _require_difference(self, members: list[MemberCounts]) -> None:
         min_count = self._job.plan.settings.min_sum_rows

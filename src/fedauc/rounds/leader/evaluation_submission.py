@@ -4,6 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedauc.data.features.hash_filter import create_reference_filter
+from fedauc.evaluation.holders import IGNORABLE_FIELD, add_absence_bin
 from fedauc.evaluation.layout import EvaluationTask, create_layout
 from fedauc.evaluation.validity import UNIT_NORMS, complete_ceilings
 from fedauc.protocol.job import JobSpec
@@ -72,12 +73,13 @@ def start_evaluation(
     model = replace(reader.read_model(queued.evaluation.version), feature_spec=queued.feature_spec)
     ancestry = _list_ancestry(state, model.version)
     spec = reader.read_description(reader.find_job(model.version)).feature_spec
+    layout = create_layout(queued.evaluation, model.metrics)
     task = EvaluationTask(
-        create_layout(queued.evaluation, model.metrics),
+        add_absence_bin(layout) if layout.segment_count else layout,
         encode_stored_model(model),
         tuple(job.job_id for job in ancestry),
         create_reference_filter(spec.split, bool(spec.id_column)),
-        ignorable_fields=("trained_job_ids", "reference_filter"),
+        ignorable_fields=("trained_job_ids", "reference_filter", IGNORABLE_FIELD),
     )
     ceilings = _list_ceilings(state)
     plan = TrainingPlan(

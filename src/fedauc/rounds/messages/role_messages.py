@@ -106,7 +106,7 @@ class MaskSum(Message, frozen=True):
 
 
 class OpenWithheld(Message, frozen=True):
-    """Leader to helper, up to three times after the `MaskSum` of the first `open_length` values."""
+    """Leader to helper, up to four times after the `MaskSum` of the first `open_length` values."""
 
     version: int
     selection: bytes  # One bit for each value of the sum.
