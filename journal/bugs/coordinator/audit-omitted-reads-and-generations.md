@@ -6,5 +6,6 @@
 - **Fix:** the record `EventAudited`. The leader commits one before it sends a page with a table's chunk. The first leader of a generation
   appends one unless the log already has it, so a command that is interrupted cannot omit it.
 - **Rejected:** a time and an author in the generation's signed record. Members of 0.5.0 would decode it without those fields, and refuse its signature.
+- **Regression:** the history checker did not know the record, so every `fedauc simulate` failed its check until it was added. A model developer noticed that.
 - **Cost:** one log entry per generation, and one commit per 4 MiB of tables that is read. The time of a `reconfigure` is that of its first leader.
 - **Test:** `test_audit_trail_lists_each_read_of_tables_and_each_generation_once`. `test_replicas_refuse_exactly_the_requests_that_the_role_lacks` now also expects the read.

@@ -203,6 +203,10 @@ class CountAnnounced(BaseRecord):
     terms: bytes
 
 
+class EventAudited(BaseRecord):
+    """The simulation's own read of the log appends one."""
+
+
 class JobAborted(BaseRecord):
     job_id: int
 
@@ -222,6 +226,7 @@ Record = (
     | JobAborted
     | MembersReported
     | VersionPromoted
+    | EventAudited
 )
 
 _decoder = msgspec.msgpack.Decoder(Record)
