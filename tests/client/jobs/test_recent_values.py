@@ -79,6 +79,15 @@ def test_category_that_the_promoted_model_lacks_is_recent_without_a_timestamp(tm
     )
 
 
+@pytest.mark.parametrize("value_count", [2, 30, 500])
+def test_steady_text_column_has_no_new_category(tmp_path, value_count):
+    """With 500 values, none is frequent enough to be a listed category."""
+    shops = np.char.mod("shop %d", np.random.default_rng(0).integers(value_count, size=len(DAYS)))
+    holdout, findings, _ = list_findings(tmp_path, shops, False, shops)
+    assert bool(holdout.spec.features[0].categories) == (value_count < 500)
+    assert findings == []
+
+
 @pytest.mark.parametrize("has_timestamp", [False, True])
 @pytest.mark.parametrize("is_new", [False, True])
 def test_new_required_column_is_found_without_a_split_by_day(tmp_path, has_timestamp, is_new):

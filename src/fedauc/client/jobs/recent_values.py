@@ -138,7 +138,8 @@ def _check_new_categories(
 ) -> Iterator[DataFinding]:
     matcher, listed_count = parent.get_matcher(), len(parent.categories + parent.lookup_values)
     indicators = block[:, bool(feature.quantity) :][:, : len(feature.categories)]
-    is_new = [not 0 <= matcher.find_index(value) < listed_count for value in feature.categories]
+    indexes = np.fromiter(map(matcher.find_index, feature.categories), np.int64)
+    is_new = (indexes < 0) | (indexes >= listed_count)
     has_value = indicators[:, (indicators.mean(axis=0) >= MIN_VALUE_SHARE) & is_new].any(axis=1)
     if has_value.any():
         text = f"{has_value.mean():.0%} of the rows have categories that the promoted model lacks"
