@@ -175,6 +175,20 @@ def test_records_are_whole_and_complete_after_short_writes(tmp_path, seed):
     assert [event["base_version"] for event in read_events(tmp_path)] == list(range(31))
 
 
+@pytest.mark.parametrize("synced_count", [0, 2])
+def test_records_are_whole_after_a_power_loss_has_torn_the_unsynced_line(tmp_path, synced_count):
+    record, path = SentRecord(tmp_path), tmp_path / "records" / "job-000001.jsonl"
+    for version in range(synced_count + 1):
+        record.add_update(1, version, b"payload")
+    *synced_lines, line = path.read_bytes().splitlines(keepends=True)
+    for tail in line[:1], line[:-1], bytes(len(line)), line[:50] + bytes(50):
+        path.write_bytes(b"".join([*synced_lines, tail]))
+        SentRecord(tmp_path).add_decline(1, "reason")
+        assert path.read_bytes().splitlines(keepends=True)[:-1] == synced_lines
+        assert path.read_bytes().splitlines()[-1].count(b"{") == 1
+        assert read_events(tmp_path)[-1]["event"] == "decline"
+
+
 def test_unwritable_record_file_delays_only_its_own_job(tmp_path):
     record, blocked_path = SentRecord(tmp_path), tmp_path / "records" / "job-000001.jsonl"
     blocked_path.mkdir(parents=True)

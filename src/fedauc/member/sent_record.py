@@ -150,6 +150,8 @@ class SentRecord:
             descriptor = os.open(path, _APPEND_FLAGS, 0o666)
         written_bytes = 0
         try:
+            if job_id != self._synced_job_id and self._is_durable:
+                _remove_torn_line(path)
             while written_bytes < len(line):
                 written_bytes += os.write(descriptor, line[written_bytes:])
             if self._is_durable:
@@ -168,3 +170,10 @@ class SentRecord:
             raise
         finally:
             os.close(descriptor)
+
+
+def _remove_torn_line(path: str) -> None:
+    """A power loss can leave a part of an unsynced line, which the next line would continue."""
+    data = Path(path).read_bytes()
+    if (end := data.rfind(b"\n") + 1) < len(data):
+        os.truncate(path, end)
