@@ -77,6 +77,34 @@ def test_screener_is_the_first_peer_that_reports_the_seed():
     assert (epochs.helper_id, epochs.select_screener()) == (3, 4)
 
 
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("is_restart_noticed_first", [False, True])
+def test_screener_that_fails_in_every_epoch_is_replaced_until_a_commit(
+    replica_count, is_restart_noticed_first
+):
+    now, screener_ids = 0, []
+    epochs = create_epochs(replica_count, lambda: now, lambda peer_id: peer_id != 2)
+
+    def receive_pongs(peer_ids, is_intact=True):
+        for peer_id in peer_ids:
+            epochs.record_reply(peer_id, Pong(epochs.epoch_id, b"", b"", True, is_intact, 0, True))
+        epochs.advance_state()
+
+    for epoch_number in range(5):
+        epochs.start_epoch((1, epoch_number))
+        receive_pongs(range(1, replica_count))
+        screener_ids.append(epochs.select_screener())
+        epochs.awaited_screener_id = screener_ids[-1]
+        if screener_ids[-1] != 2:
+            epochs.record_commit(is_final=False)
+        elif is_restart_noticed_first:
+            receive_pongs([2], is_intact=False)
+        while screener_ids[-1] == 2 and not epochs.is_broken:
+            now = epochs.deadline
+            receive_pongs([1, *range(3, replica_count)])
+    assert screener_ids == [2, 2, 1 if replica_count == 3 else 3, 2, 2]
+
+
 def test_helper_role_moves_only_to_a_peer_whose_workers_are_available():
     epochs = create_epochs(3)
 

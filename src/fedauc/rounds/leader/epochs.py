@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 
 PINGS_PER_TIMEOUT = 4
 MAX_SEED_PINGS = 20  # A responsive peer gets the helper's seed within so many intervals.
+MAX_SCREENING_FAILURE_COUNT = 2  # A peer then screens nothing until the next commit.
 
 
 @dataclass
@@ -31,7 +32,8 @@ class _Peer:
     has_workers: bool = True
     missed_count: int = 0
     has_withheld_seed: bool = False  # As the helper, it reached none of the other peers.
-    failure_count: int = 0  # Since the last commit.
+    failure_count: int = 0  # Since the last commit, as is the next.
+    screening_failure_count: int = 0
     # In this epoch:
     pong: Pong | None = None
     lacks_seed: bool = False
@@ -76,11 +78,15 @@ class Epochs:
         self._send_pings()
 
     def select_screener(self) -> int | None:
-        """Return the helper if no other peer is live, and None while a live peer is not ready.
+        """Return the helper if no other peer is usable, and None while such a peer is not ready.
 
         The seed travels the path of a screening in reverse, so its first holder is the fastest.
         """
-        candidates = {id_ for id_, peer in self._peers.items() if peer.is_live} - {self.helper_id}
+        candidates = {
+            peer_id
+            for peer_id, peer in self._peers.items()
+            if peer.is_live and peer.screening_failure_count < MAX_SCREENING_FAILURE_COUNT
+        } - {self.helper_id}
         for peer_id in self._seed_holder_ids:
             if peer_id in candidates:
                 return peer_id
@@ -118,7 +124,7 @@ class Epochs:
             peer.is_live, peer.missed_count = True, 0
         if not message.is_intact or message.sent_count != peer.received_count:
             peer.failure_count += not self.is_broken
-            self._break_epoch(f"replica {peer_id} lost a message or its state")
+            self._record_failure(peer_id, "lost a message or its state")
         peer.has_workers = message.has_workers
         has_successor = any(item.is_live and item.has_workers for item in self._peers.values())
         if peer_id == self.helper_id and not peer.has_workers and has_successor:
@@ -137,7 +143,7 @@ class Epochs:
 
     def record_commit(self, is_final: bool) -> None:
         for peer in self._peers.values():
-            peer.failure_count = 0
+            peer.failure_count = peer.screening_failure_count = 0
         if self.successor_id is not None and not is_final:
             self.speeds.record_change(self.successor_id)
             self._break_epoch(f"uploads to replica {self.helper_id} are slow")
@@ -164,7 +170,7 @@ class Epochs:
                 peer.is_live = False
                 peer.failure_count += 1
                 if peer_id in (self.helper_id, self.awaited_screener_id):
-                    self._break_epoch(f"replica {peer_id} does not answer")
+                    self._record_failure(peer_id, "does not answer")
         self._replace_isolated_helper()
 
     def _replace_isolated_helper(self) -> None:
@@ -207,6 +213,11 @@ class Epochs:
         for peer_id, peer in self._peers.items():
             ping = Ping(self.epoch_id, self.job_id, self.helper_id, helper_key, peer.sent_count)
             environment.send_to_peer(peer_id, ping)
+
+    def _record_failure(self, peer_id: int, symptom: str) -> None:
+        if peer_id == self.awaited_screener_id != self.helper_id and not self.is_broken:
+            self._peers[peer_id].screening_failure_count += 1
+        self._break_epoch(f"replica {peer_id} {symptom}")
 
     def _break_epoch(self, reason: str) -> None:
         if not self.is_broken:
