@@ -17,5 +17,5 @@
 - **Outcome: given up.** Each defense lets a value outside the job's range train without a finding, which is a wrong model in plain use. And each still reveals the extreme within 2% to 25%.
   A member could decline a later bound instead of widening it. That leaves the same interval, and stops every bank's training when the operator edits a third digit or derives the ranges from each day's table.
   The exact check and the secrecy of its result contradict each other, as long as the operator chooses the bounds and sees the row counts.
-- **Not tried:** the rough quantiles, which the `scale` and `distribution` findings give in the same way against a chosen held-out table.
+- **Not tried:** the rough quantiles, which the `scale` and `distribution` findings give in the same way against a chosen held-out table. A member already truncates them to eight significant bits.
 - **Test:** the expected failure `test_findings_for_varied_ranges_do_not_reveal_a_members_largest_value`.

@@ -18,3 +18,4 @@
   In a repetition, a hostile member can keep up to twice the weight that screening would give it. An upgrade during a count skips a fold even if no sum was opened.
 - **Tests:** the last five of `tests/rounds/leader/test_counted_members.py`. The weights test has random multipliers in three openings, and the history checker compares each opened count with its announcement.
   It replaces an expected failure that required equal weights although a member sent a reversed, thirtyfold update. That repetition now stays closed, which another test requires.
+  `tests/masking/test_repeated_classes.py` repeats sums of up to 300 members under other groups and suspects. It also passed with 3,000 seeds.
