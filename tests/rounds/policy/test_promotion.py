@@ -157,6 +157,38 @@ def test_gain_needs_the_members_that_screening_has_removed(
     assert ("screening removed" in promotion.reason) != is_promoted
 
 
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_member_that_misses_the_first_round_counts_with_its_declared_weight(
+    system, monkeypatch, is_removed
+):
+    """Member 0 has 29% of the fraud rows."""
+    monkeypatch.setattr("fedauc.rounds.policy.promotion.check_member_auc", lambda *arguments: ())
+    system.members[0].disconnect()
+    start_job(system, rounds=8)
+    system.send_updates(range(1, 10))
+    system.run_until_idle(60)
+    system.members[0].connect()
+    system.run_until_idle()
+    finish_with_promotion(system)
+    records, model = system.list_records(), system.coordinator.get_model()
+    assert [len(records[index].updates) for index in (4, -1)] == [9, 10]
+    segment = decode_segment(records[-1].snapshot.pool_entries)
+    groups = segment.groups.copy()
+    groups["weight"][groups["member_index"] == 0] *= not is_removed
+    entries = Segment(groups, segment.codes).encode_entries()
+    record = replace(
+        records[-1],
+        metrics=replace(records[-1].metrics, auc=records[3].metrics.auc + 0.02),
+        snapshot=replace(records[-1].snapshot, pool_entries=entries),
+    )
+    monkeypatch.setattr(
+        "fedauc.rounds.policy.member_agreement._list_final_versions", lambda *_: [record]
+    )
+    promotion = review_promotion(record, model.state, model.record_reader, []).promotion
+    assert ("screening removed 29%" in promotion.reason) == is_removed
+    assert promotion.is_promoted != is_removed
+
+
 def test_training_noise_of_the_first_rounds_does_not_prevent_a_promotion(system, monkeypatch):
     difference = Estimate(0, 0.01, -0.02, 0.02)
     monkeypatch.setattr(

@@ -68,7 +68,7 @@ def check_recorded_aucs(
     first = reader.read_version(first_version)[0] if first_version < record.version else record
     assert isinstance(first, VersionCommitted)
     if record.metrics.auc > earlier.metrics.auc:
-        yield from _check_kept_weight(first, new_versions)
+        yield from _check_kept_weight(first, new_versions, reader.read_job(job))
     # A new fraud pattern also lowers both AUCs. But it already does so in the job's first round, in
     # which members score their current rows with the promoted weights.
     is_better_warm_start = difference.low > 0 and job.parent_version == version
@@ -86,12 +86,12 @@ def check_recorded_aucs(
         )
 
 
-def _check_kept_weight(first: VersionCommitted, versions: list[VersionCommitted]) -> Iterator[str]:
+def _check_kept_weight(
+    first: VersionCommitted, versions: list[VersionCommitted], job: JobStarted
+) -> Iterator[str]:
     """Screening trusts the table, so it can remove the members that would contradict a gain."""
     shares = [
-        compute_kept_share(first.snapshot.pool_entries, item.snapshot.pool_entries, indexes)
-        for item in versions
-        if (indexes := [update.member_index for update in item.updates])
+        compute_kept_share(first, item, job.row_ceilings) for item in versions if item.updates
     ]
     if (share := max(shares, default=1)) < MIN_KEPT_WEIGHT_SHARE:
         yield (

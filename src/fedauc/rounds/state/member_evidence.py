@@ -11,7 +11,7 @@ import numpy as np
 
 from fedauc.algorithms.pool import decode_segment
 from fedauc.protocol.data_report import MAX_FINDING_LENGTH, DataFinding, DataReport
-from fedauc.rounds.state.records import UpdateRecord
+from fedauc.rounds.state.records import UpdateRecord, VersionCommitted
 from fedauc.screening.admission import compute_class_weights, convert_row_ceilings
 from fedauc.screening.robust_auc import compute_robust_weights, compute_weighted_auc
 
@@ -102,14 +102,24 @@ def estimate_member_auc(
     return compute_weighted_auc(segments[0], weights)
 
 
-def compute_kept_share(first_entries: bytes, entries: bytes, member_indexes: list[int]) -> float:
-    """Return the share of these members' fraud weight in `first_entries` that `entries` keeps."""
-    shares = []
-    for groups in (decode_segment(data).groups for data in (first_entries, entries)):
+def compute_kept_share(
+    first: VersionCommitted, last: VersionCommitted, row_ceilings: list[tuple[int, int] | None]
+) -> float:
+    """Return the share of its members' fraud weight in `first` that `last` keeps.
+
+    A member without an update in `first` has its declared weight there.
+    """
+    shares, member_indexes = [], [update.member_index for update in last.updates]
+    for groups in (decode_segment(item.snapshot.pool_entries).groups for item in (first, last)):
         groups = groups[groups["class_index"] == 0]
         weights = np.bincount(groups["member_index"], groups["weight"], max(member_indexes) + 1)
         shares.append(weights[member_indexes] / (weights[member_indexes].sum() or 1))
-    return float(np.minimum(*shares).sum()) if shares[0].any() else 1.0
+    declared_shares = np.take(
+        compute_fraud_shares(last.updates, row_ceilings, 0, 0), member_indexes
+    )
+    is_late = ~np.isin(member_indexes, [update.member_index for update in first.updates])
+    first_shares = np.where(is_late, declared_shares, shares[0] * (1 - declared_shares @ is_late))
+    return float(np.minimum(first_shares, shares[1]).sum()) if shares[0].any() else 1.0
 
 
 def compute_fraud_shares(
