@@ -270,6 +270,19 @@ def test_renewal_survives_a_lost_next_key_an_old_roster_and_a_restore(operator):
         assert renew_member(operator, credentials)
 
 
+def test_member_that_a_restored_roster_has_no_certificate_of_is_renewed(operator, tmp_path):
+    shutil.copy(operator / "roster.json", operator / "backup.json")
+    enroll_bank(operator)
+    credentials = enroll_bank(operator, output_directory=tmp_path / "replacement")
+    members = load_roster(operator).members
+    allowlist = Allowlist().apply_changes([create_key_change(credentials.identity)])
+    (operator / "backup.json").replace(operator / "roster.json")
+    applicant = Applicant("member", "bank", (6, 8))
+    enroll_applicants(tmp_path, [applicant], cluster_allowlist=allowlist, cluster_members=members)
+    assert not load_roster(operator).list_certificates("member", "bank")
+    assert renew_member(operator, credentials)
+
+
 def test_member_installs_only_a_certificate_of_its_name_and_next_key(operator):
     credentials, authority = enroll_bank(operator), load_authority(operator)
     prepare_renewal(credentials)

@@ -58,7 +58,7 @@ def _check_requester(
         raise CertificateError("roster.json does not list it")
     # A roster from a backup is older than the requester, and an undelivered renewal is newer. After
     # any other newer key, this renewal could connect first, and so prevent its own replacement.
-    newest = newest_by_name[identity.name]
+    newest = newest_by_name.get(identity.name, identity)
     is_current = newest.key_token in (identity.key_token, *identity.replaced_tokens)
     if not is_current and newest.first_serial != (identity.first_serial or identity.serial):
         raise CertificateError("`fedauc enroll` has issued a newer key, which it does not use")
