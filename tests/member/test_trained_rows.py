@@ -1,3 +1,4 @@
+import os
 import shutil
 from contextlib import suppress
 
@@ -331,6 +332,20 @@ def test_note_is_synced(tmp_path, monkeypatch):
     monkeypatch.setattr(files, "sync_path", (paths := []).append)
     TrainedRowNotes(tmp_path).add_rows(1, 0, TrainedRows({"a"}))
     assert [paths[0].parent, *paths[1:]] == [tmp_path / "trained"] * 2 + [tmp_path]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_restarts_in_a_job_delete_no_note_of_the_newest_jobs(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(trained_rows, "MAX_JOB_COUNT", 3)
+    job_ids = np.arange(1, 6).repeat(np.random.default_rng(seed).integers(1, 5, 5)).tolist()
+    for version, job_id in enumerate(job_ids):
+        for path in tmp_path.glob("trained/*"):  # Two writes can get the same time.
+            os.utime(path, (path.stat().st_mtime - 1,) * 2)
+        TrainedRowNotes(tmp_path).add_rows(job_id, version, TrainedRows({str(version)}))
+    notes = [msgspec.msgpack.decode(path.read_bytes()) for path in tmp_path.glob("trained/*")]
+    versions = sorted(int(checksum) for note in notes for checksum in note["files"])
+    assert versions == list(range(job_ids.index(3), len(job_ids)))
+    assert len(notes) == 3
 
 
 def test_only_the_newest_notes_are_kept(tmp_path, monkeypatch):

@@ -7,7 +7,7 @@ trained must exist and be comparable, or else the member declines.
 Rows with IDs are equal if their IDs are. Other rows are equal if their values are, even by chance.
 Chance matches are the frequent rows, so leaving out many would bias a result. Then the member
 declines, unless the matches are in files that `added_files` recognizes, whose rows all count.
-A note is named by the version on which the member joined the job, and by the job's ID. It holds
+A note is named by the version on which the member first joined the job, and by its ID. It holds
 checksums and 64-bit hashes, and no cell value.
 """
 
@@ -233,6 +233,8 @@ class TrainedRowNotes:
         """A failed write does not stop the job. Call `save_notes` until it succeeds."""
         name = f"{version:010d}-{job_id}"
         with self._lock:
+            # After a restart, extend the job's note, because `MAX_JOB_COUNT` limits the notes.
+            name = min([name, *(key for key, id_ in self._list_job_ids().items() if id_ == job_id)])
             self._unsaved[name] = rows.merge_rows(old) if (old := self._unsaved.get(name)) else rows
         if error := self.save_notes():
             logger.warning("cannot record the rows of job %d: %s", job_id, describe_error(error))
