@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedauc.api import Cluster, FedaucError, JobSpec
 from fedauc.cli.enroll import enroll_identity
+from fedauc.client.jobs import submission
 from fedauc.client.jobs import upload as job_upload
 from fedauc.deployment.provisioning import enroll_members
 from fedauc.member.data_loader import DataLoader
@@ -32,9 +33,15 @@ def spec(cluster):
 
 
 @pytest.fixture(autouse=True)
-def ignore_unrelated_files(monkeypatch):
+def ignore_unrelated_files(monkeypatch, tmp_path_factory):
     """Other processes' temporary files can make a submission read its table a second time."""
-    monkeypatch.setattr(job_upload, "may_have_renamed_directory", lambda *_: False)
+    read_times, root = submission.read_directory_times, tmp_path_factory.getbasetemp()
+
+    def read_own_times(spec):
+        return {path: time for path, time in read_times(spec).items() if root in path.parents}
+
+    for module in job_upload, submission:
+        monkeypatch.setattr(module, "read_directory_times", read_own_times)
 
 
 def record_calls(monkeypatch, owner, name):
