@@ -64,7 +64,7 @@ class EvaluationWorkload(SystemWorkload):
         """A result must be refused if only one member's rows differ from an earlier result's.
 
         That is expected if the earlier result excluded the member, or it lacks one job's task. So
-        is the refusal of a class that one honest member has alone. The last member is hostile.
+        is the refusal of a class that at most one honest member has. The last member is hostile.
         """
         answers = {key[:2] for key in self._updates}
         for class_index, class_name in enumerate(CLASS_NAMES):
@@ -73,7 +73,8 @@ class EvaluationWorkload(SystemWorkload):
                 for index, item in enumerate(self._consortium.enrollments[:-1])
                 if (job.job_id, index) in answers and (item.row_ceilings or (1, 1))[class_index]
             ]
-            if len(names) == 1 and job.reason.startswith(f"only {names[0]} has {class_name} rows"):
+            name = names[0] if names else self._consortium.enrollments[-1].name
+            if len(names) <= 1 and job.reason.startswith(f"only {name} has {class_name} rows"):
                 return True
         records = (decode_record(entry.data) for entry in self._cluster.checker.committed)
         ceilings = {item.name: item.row_ceilings for item in self._consortium.enrollments}
