@@ -77,27 +77,34 @@ def test_differing_rows_do_not_cancel_between_members():
     assert count_differing_rows(earlier, {"a": (12, 100), "b": (3, 50)}) == [7, 7]
 
 
-def draw_days(generator):
-    """Return the rows of up to three days, and each day's end."""
+def draw_days(generator, has_steady_segment=True):
+    """Return the rows of up to three days, and each day's end.
+
+    With `has_steady_segment`, no segment nearly equals a day, which only a sketch can show.
+    """
     sizes = generator.choice([0, 1, 5, 40, 70, 150], (generator.integers(1, 4), len(VALUES)))
-    sizes[:, 0] += MIN_ROWS  # No segment nearly equals a day: see test_sketches.py.
+    columns = 0 if has_steady_segment else generator.integers(len(VALUES), size=len(sizes))
+    sizes[np.arange(len(sizes)), columns] += MIN_ROWS
     indexes = np.tile(np.arange(len(VALUES)), len(sizes)).repeat(sizes.ravel())
     return create_fraud_rows(generator, indexes), 100 + sizes.sum(axis=1).cumsum()
 
 
 @pytest.mark.parametrize("seed", range(150))
-def test_no_combination_of_segments_isolates_few_rows(seed):
+@pytest.mark.parametrize(("has_steady_segment", "min_count"), [(True, MIN_ROWS), (False, 8)])
+def test_no_combination_of_segments_isolates_few_rows(seed, has_steady_segment, min_count):
     generator, results, vectors = np.random.default_rng(seed), [], []
-    rows, ends = draw_days(generator)
+    rows, ends = draw_days(generator, has_steady_segment)
     for end in generator.choice(ends, 4):
         values = generator.choice([*VALUES], generator.integers(1, 4), replace=False).tolist()
         values = [value.upper() if generator.integers(2) else value for value in values]
         result = evaluate_rows(results, rows.take_rows(np.arange(end)), values)
+        if result is None:  # Its rows nearly equal those of earlier segments.
+            continue
         vectors.append(is_counted := rows.labels & (np.arange(len(rows.labels)) < end))
         for value, figures in result.segments.items():
             if figures.fraud_row_count:
                 vectors.append(is_counted & (rows.segment_indexes == VALUES.index(value.lower())))
-    assert find_smallest_support(np.array(vectors, np.int8)) >= MIN_ROWS
+    assert find_smallest_support(np.array(vectors, np.int8)) >= min_count
 
 
 def test_harmless_segments_are_opened_in_any_order():

@@ -17,6 +17,8 @@ One file of 3 million rows and 35 columns on an otherwise idle machine. Each cel
 The worst runs waited for the host's CPUs. A wrong guess: that the text was the whole cause. With the parser's numbers, but each column rounded to float32 in the reading thread, 8 cores took 5.6 s against 2.8.
 Chunks of 8 MiB gained about a fifth on a busy machine, and were rejected for 130 MiB more.
 
+A file of 350,000 rows and 400 columns took 13 s and 1,620 MiB, against 21 s and 1,583 MiB before the fix, in single runs on a busy machine.
+
 **Left.** A small sample still takes 1.2 to 1.5 times as long, and twice the CPU time, because 0.5.0 converted only the sampled rows.
 
 **Cost.** A job that turns a numeric feature into a category reads its CSV files again.

@@ -8,7 +8,9 @@
 - **Rejected without a run.** The distance from the earlier sketches' span: two harmless segments of 35 rows give 17, and 48 sketches span everything. Sketches of row hashes from the members: they would be exact for tied scores too, but change the update's length, so members of 0.5.0 could not take part.
   Comparing the published alert counts: different rows of equal counts also differ by few alerts.
 - **Test.** `tests/evaluation/test_sketches.py`, and `test_one_exchanged_row_is_not_opened` on replicas.
-- **Left.** The estimate has an error of 20%, so differences of 16 to 31 rows pass. So do histograms with under 16 effective bins, amounts, and many changed rows of one member whose counts stay equal.
+- **Result.** Of 600 random sequences of segments from seed 1000, 18 isolated under 32 rows without the sketches, down to 2 rows. With them, two did: 11 and 12 rows.
+  In 3,750 daily evaluations with 33 to 40 new fraud rows per segment, none was refused, and two segments were withheld by chance. A search took up to 0.04 s.
+- **Left.** The estimate has an error of 20%, so differences of about 10 to 31 rows can pass. So do histograms with under 16 effective bins, amounts, and many changed rows of one member whose counts stay equal.
   The leader has opened the histogram before it decides, so the rule protects the result and the log, and not against the leader.
 - **Cost.** Up to 13 kB per record, which tell about 170 bits of each histogram. A correction of one row's values now blocks evaluations of those weights until more rows arrive.
 - **The simulator.** The extra task changed its schedules. In seed 8, a member then never got an evaluation's task, and the evaluation was rightly refused. Seed 24 did so before. The checker now expects that refusal if exactly that member computed no update for one of the two jobs.

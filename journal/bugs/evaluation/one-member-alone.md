@@ -6,7 +6,7 @@
   The leader opens only those sums first. A segment and the remainder then each need two members.
 - **Rejected without a run.** A vector per segment for the screener would tell it each member's segment counts. A longer update would exclude members of 0.5.0. They ignore the bin, and two of them took part beside a new one with exact figures.
 - **Test.** `tests/evaluation/test_holders.py`, `test_segment_of_one_member_is_withheld`, `test_result_of_one_member_is_not_opened`.
-- **The simulator** now expects this refusal if at most one honest member that got the task has rows of that class.
+- **The simulator** now expects this refusal if at most one honest member that got the task has rows of that class. Of seeds 0 to 59, it still reports 37, in which an update came too late, and 52, as before. Both evaluations fail as documented.
 - **Left.** A second member's single row counts as hiding the first. Requiring `min_sum_rows` outside the largest member needs each member's segment counts. A member of 0.5.0 counts as holding every segment.
 - **Cost.** The first bank with a new day must wait for a second. That had undone an earlier version of this rule, but the leak is worse. `--by` takes one more request to the helper.
   A hostile member can make a segment be withheld, as it could already falsify it.

@@ -45,3 +45,31 @@ def test_only_holder_of_a_class_is_evaluated_if_no_other_may_have_it(ceilings, i
     members = [MemberCounts("a", "counted", (50, 50)), MemberCounts("b", "counted", (0, 9))]
     with pytest.raises(TrainingError, match="only a has fraud") if is_refused else nullcontext():
         EvaluationLeader._require_two_holders(leader, members)
+
+
+def test_history_has_the_evaluations_of_other_versions_with_equal_weights():
+    def read_record(index):
+        yield from ()
+        return SimpleNamespace(result=index, amount_row_counts=[], sketches=b"")
+
+    results, jobs = (
+        [],
+        [
+            SimpleNamespace(
+                last_index=index,
+                evaluated_version=version,
+                evaluation=SimpleNamespace(weights_digest=digest),
+            )
+            for index, (version, digest) in enumerate([(3, "equal"), (4, "other"), (5, "")])
+        ],
+    )
+    leader = SimpleNamespace(
+        _state=SimpleNamespace(list_finished_evaluations=lambda: jobs),
+        _layout=SimpleNamespace(settings=SimpleNamespace(version=5)),
+        _history=SimpleNamespace(add_result=lambda result, *_: results.append(result)),
+        _weights_digest="equal",
+        _read_record=read_record,
+        _refinement=None,
+    )
+    list(EvaluationLeader._read_history(leader))
+    assert results == [0, 2]  # Release 0.5.0 stored no digest.
