@@ -15,6 +15,21 @@ The helper then knows the vectors, so groups have 512 rows, and a class of under
 A larger class has several groups, but each liar voids 512 rows, and 5% of small members reach every group. A private norm check by two parties would
 avoid all of this; it needs a dealer or more round trips, and was not built. The exposure ends when the third replica returns.
 
+**Failed attempt: noise instead of rows.** The leader can add noise to a small group's products, so that they reveal as much of one row as those of 512 rows do. `experiments/noisy_groups.py`
+simulates that. All 54 tests of suspects and of naming with two replicas pass with it. But any attacker can make itself a suspect, and is then screened through that noise:
+
+| 60 members, all suspects; mean of seeds 0 to 2 | AUC | With the noise | Hostile weight | With the noise |
+|---|---|---|---|---|
+| All honest | .9109 | .9116 | | |
+| `ipm`, or `sign_flip` | .9090 | .9090 | 0 | 0 |
+| `shared_noise` | .9096 | .9102 | .37 | .42 |
+| `separate_patterns@0.15` | .9096 | .9079 | .44 | .60 |
+
+The margin with two replicas has no slack for that. The noise also takes its scale from the reference's gradients, so it covers neither the boosting stage, which has most rounds, nor a job without a reference.
+
+**Leaving suspects out** works only [for a class of one small group](../screening/small-member-voids-a-holder.md). A class of 720 rows can omit 208 in a round, so nine members that take turns void most sums. And a liar
+that has no products of its own is never named. It was not built for that reason.
+
 ## Two live replicas and no reference: a lasting offset stays in the sums
 
 With at most two groups and no reference, an offset of ordinary size shows only that the groups differ, not which one is wrong. Three groups or more in every

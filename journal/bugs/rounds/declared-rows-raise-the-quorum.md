@@ -20,3 +20,11 @@ in both cases. `test_round_waits_for_a_member_with_ceilings_that_declared_most_o
 **Not fixed: members without ceilings.** Three of them can declare 60% of a class and go silent. The leader receives the same messages
 as from three honest holders of 60% that lose their connections, for whom the quorum rule must wait. Their counts in earlier jobs are
 declarations too. So no rule meets both needs; ceilings or a revocation do.
+
+Three ways around that were examined, and none was built:
+
+| Option | Why it is no fix |
+|---|---|
+| Limit each such member so that 5% of the members have under half of a class | The three honest holders then count for under half too, and a round commits without 60% of the fraud rows |
+| Go on without them after a timeout | The same round commits, only later |
+| `enroll` requires ceilings | Members of existing consortia have none, and a ceiling that nobody has checked is one more declaration |

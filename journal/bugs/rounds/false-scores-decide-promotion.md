@@ -30,3 +30,18 @@ So false scores can still tip a close comparison, above all where most members h
 **Test.** `tests/rounds/policy/test_member_auc.py`.
 
 **Cost.** The cap discards precision, which the returned effective row count states. With few fraud rows, an objection therefore needs a larger difference.
+
+## Attempts to keep a liar from tipping a comparison
+
+One member of 12, with 39% of the weight, shifts its scores by the amount that lowers the estimate most. The goal is half of the tolerated loss, or .005. With 15 liars among 300 members, the shift is .002 already.
+
+| Attempt | The largest shift of each seed |
+|---|---|
+| Unchanged; five seeds | 0 to .012 |
+| A cap of 8.5% instead of 15% | The same, because no cap is below two equal shares |
+| A tolerance of one standard error instead of two; of half of one | .002 to .016; .001 to .016. The honest estimate's deviation rises from .009 to .012 |
+| Unchanged, as the difference of two versions; ten seeds | Median .007, worst .013 |
+| Also lower members whose *change* between the versions is unusual (`experiments/paired_member_auc.patch`) | Median .005, worst .008. If the members' differences change between the versions too, worst .010 |
+
+None meets the goal, and no rule can remove the effect. The liar's scores are those of an honest member on whose rows the new model is slightly worse. A rule that ignores it ignores each such member, and so also a fall that all share.
+For the same reason, a member with one class and ordinary false scores cannot be named: a new pattern has those scores.

@@ -11,3 +11,5 @@
 - **Test:** `tests/screening/test_dominant_holder.py`. The cost below is an expected failure in `tests/known_issues/test_hostile_members.py`.
 - **Cost:** The rule on spreading lowers the other members to match, so such a holder keeps most of its class. If it is hostile, the job
   now finishes instead of failing, and only validation and the promotion check limit the harm. No margin covers a member of that size.
+- **No fix is possible.** A hostile holder can send the honest holder's updates, so both get one treatment. The other members' 160 rows are under a quarter of the class, so the helper opens no sum that
+  is mostly theirs. That leaves a sum that is mostly the holder's, or none. The second choice is the failure that this entry began with.

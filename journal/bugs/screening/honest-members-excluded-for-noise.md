@@ -25,3 +25,16 @@ depends on the BLAS kernel. With a reference penalty of at least 4, 11 of 12 see
 
 **Its test.** `test_noise_screen_removes_the_weight_despite_a_reference_penalty` in `tests/screening/test_shared_noise_weight.py`
 sets that minimum. It measures the weight, not the AUC.
+
+## A higher limit for the first sums (failed)
+
+In the second and third sum, the basis misses the reference's own error. That part was at most 1.0 times the reference's variance in the second sum of honest jobs on `regional-300`, `card_window-900k`
+and a table of rules. It was 1.6 to 4.2 under `shared_noise@0.12` of a large set. So those sums were screened with that variance as an allowance. But `instant_scams` has drift, and its honest second sum had 1.7.
+
+| The second and third sum's ratio | Expected failures that pass, of 2 | `instant_scams`, all honest, seed 2: the lowest weight that this screen leaves |
+|---|---|---|
+| The missed part over 1 plus the limit | 1 | 9/16, for a member with 5% of a class |
+| The missed part minus 1, over the limit | 2 | 3/16 for that member |
+| That, after [the later fixes](noise-screen-blames-large-members.md#three-more-causes-in-the-network-stage) | Not run | 7/16, for a member with 12% |
+
+An honest member then loses weight for nothing: an earlier start has never gained AUC, because the step already replaces the missed part of those sums by the reference's gradient.

@@ -93,3 +93,12 @@ def test_rows_without_an_id_may_match_as_often_as_the_tables_own_rows_do(
     report = DataReport(job_id=1, row_counts=(100_000, 0), filter_matches=matches)
     counter.add_reports({"bank": report}, [])
     assert counter.is_table_shared(600) == is_shared
+
+
+def test_table_from_one_small_member_is_shared():
+    roster = [Enrollment(f"bank_{index}", index, (3000, 0)) for index in range(40)]
+    reports = {item.name: DataReport(job_id=1, row_counts=(2000, 0)) for item in roster}
+    reports["bank_0"] = replace(reports["bank_0"], findings=[replace(FINDING, fraud_count=1000)])
+    counter = SharedRowCounter()
+    counter.add_reports(reports, roster)
+    assert counter.is_table_shared(1000)
