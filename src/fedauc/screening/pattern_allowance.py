@@ -17,8 +17,9 @@ from fedauc.screening.interface import LEAVES, SUPPORT
 
 ALLOWANCE_KEY = "pattern_rounds"  # Of each member's count of exempt rounds, among the penalties.
 ROUND_COUNT = 16
-SUPPORT_RANGE = 1.5, 10.0  # Of an exempt update, in standard errors of the step rows.
+SUPPORT_RANGE = 1.5, 20.0  # Of an exempt update, in standard errors of the step rows.
 MIN_SUPPORT_RATIO = 2.0  # To the update's products with the random vectors on the leaves.
+LIMIT_FACTORS = 1.0, 2.0, np.inf  # Of its limits on the cells, the leaves and the support.
 
 
 def select_exempt_update(
