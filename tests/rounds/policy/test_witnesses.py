@@ -68,6 +68,7 @@ def test_lying_members_do_not_stop_the_cluster(member_count, liar_count):
     ("role", "cluster_id", "history_id", "version", "is_stopped"),
     [
         ("operator", "current", "", 3, True),
+        ("operator", "current", "", 9, True),
         ("operator", "current", "", 2, False),
         ("operator", "current", "earlier", 3, False),
         ("operator", "earlier", "", 3, False),
@@ -88,4 +89,5 @@ def test_operator_that_has_seen_a_lost_version_stops_the_cluster(
     asyncio.run(publish_roster())
     client.system.run_until_idle()
     assert client.system.coordinator.is_serving() != is_stopped
-    assert ("operator 'admin' had seen" in client.system.coordinator.describe_loss()) == is_stopped
+    expected_text = "lacks version 3 of model 'default', which operator 'admin' had seen"
+    assert (expected_text in client.system.coordinator.describe_loss()) == is_stopped

@@ -123,7 +123,7 @@ class Coordinator:
         for name, version in seen.versions.items():
             newest = self.state.models[name].version if name in self.state.models else 0
             if seen.history_id == self._environment.history_id and version > newest:
-                self._stop_cluster(VersionsLost(seen.history_id, name, version, witness))
+                self._stop_cluster(VersionsLost(seen.history_id, name, newest + 1, witness))
                 return
 
     def _stop_cluster(self, record: VersionsLost) -> None:
