@@ -19,6 +19,7 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     conflicts: list[Generation]  # See `GenerationPin.conflicts`.
     requires_archive_choice: bool = False  # As in its `ReplicaConfig`.
     voters_by_number: dict[int, tuple[Voter, ...]] = {}  # Of the generations in its log.
+    lost_version: str = ""  # Describes the version for which a leader has stopped its log, if any.
 
 
 class GetReport(Message, frozen=True):

@@ -2,13 +2,16 @@
 
 import shlex
 import shutil
+from contextlib import suppress
 from functools import partial
 
 import pytest
 
 from fedauc.api import Cluster, FedaucError, load_model
+from fedauc.client.operator.seen_versions import save_seen_version
 from fedauc.client.reconfiguration.change import ChangeRequest, apply_change
 from fedauc.client.reconfiguration.forced import ForcedChange
+from fedauc.deployment.config import load_operator_config
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.generation_pin import PIN_FILE
 from testing.s3_server import ENVIRONMENT
@@ -58,6 +61,31 @@ def test_archive_in_s3_restores_every_reported_version_and_revocation(s3_url, tm
     for path in filter(lambda path: path.is_file(), tmp_path.rglob("*")):
         for variable in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
             assert ENVIRONMENT[variable].encode() not in path.read_bytes()
+
+
+def test_reconfigure_names_the_version_for_which_the_cluster_has_stopped(tmp_path):
+    with open_runbook(tmp_path, replica_count=1) as runbook:
+        deployment, (directory,) = runbook.cluster.directory, runbook.directories
+        config = load_operator_config(deployment / "operator")
+        save_seen_version(config.directory, config.cluster_id, "", "default", 1)
+        with Cluster(config.directory, 2) as client:
+
+            def is_stopped():
+                with suppress(FedaucError):
+                    client.publish_roster()
+                return "has stopped" in runbook.cluster.run_command("status").stdout
+
+            wait_until(is_stopped)
+        loss = "lacks version 1 of model 'default'"
+        assert loss in runbook.run_failing_command("reconfigure", deployment, "--timeout", 2)
+        outputs = []
+        for _ in range(2):  # The first recovery confirms the loss.
+            runbook.kill_replicas(directory)
+            runbook.run_command("recover", directory, "--yes")
+            runbook.start_replicas(directory)
+            outputs.append(runbook.reconfigure_cluster("--force"))
+        assert f"warning: The log of replica 0 {loss}" in outputs[0]
+        assert "warning" not in outputs[1]
 
 
 def test_old_machines_that_boot_as_a_quorum_after_a_restore_report_nothing(tmp_path):

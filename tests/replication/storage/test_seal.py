@@ -162,6 +162,23 @@ def test_plan_warns_of_entries_that_no_survivor_has_heard_of():
     assert f"committed after {index - 1} are lost" in warning
 
 
+def test_plan_warns_of_a_sealed_log_whose_committed_entries_a_later_term_lacks():
+    cluster = ScriptedCluster(3)
+    cluster.scheduler.run_for(2)
+    backups = list(map(cluster.copy_directory, range(3)))
+    indexes = [cluster.commit_entry(b"confirmed") for _ in range(5)]
+    cluster.scheduler.run_for(2)
+    cluster.stop_machines(range(3))
+    cluster.disable_invariant_checks()
+    copied_indexes = list(map(cluster.add_machine, range(3), backups))
+    for machine_index in copied_indexes:
+        cluster.start_replica(machine_index)
+    cluster.scheduler.run_for(10)
+    cluster.stop_machines(copied_indexes)
+    warnings = cluster.recover_replicas([*copied_indexes[:2], 2]).rollback_warnings
+    assert f"Replica 2 has committed entries up to {indexes[-1]}," in "".join(warnings)
+
+
 def test_plan_does_not_count_a_learner_as_the_voter_with_its_replica_id():
     cluster = ScriptedCluster(1)
     (learner_index,) = cluster.start_machines([0])

@@ -124,6 +124,8 @@ class Change(ABC):
     def describe_voter(self, voter: Voter) -> str:
         if not (report := self.survey.get_report(voter)):
             return self.survey.describe_absence([voter])
+        if version := self.survey.get_lost_version(voter):
+            return f"replica {voter.replica_id}: it has stopped, because its log lacks {version}"
         detail = report.error or report.status.detail or f"its role is {report.status.role}"
         return f"replica {voter.replica_id}: {detail}"
 

@@ -42,6 +42,7 @@ class ForcedChange(Change):
             archive_end,
             self.request.discarded_digests,
         )
+        plan.warnings.extend([*plan.rollback_warnings, *self._list_loss_warnings(plan)])
         self._confirm_plan(plan)
         await self._require_revocations(plan)
         complete_changes(self.config.directory, self.parent)  # The plan can omit its voters.
@@ -50,6 +51,17 @@ class ForcedChange(Change):
             archive_generation(ArchiveStore(self.archive_url), generation)
         pin.observe_generation(generation)
         await asyncio.Event().wait()
+
+    def _list_loss_warnings(self, plan: ForcedPlan) -> list[str]:
+        """Intact directories do not show a rollback, but the base may have a record of it."""
+        base = plan.generation.base
+        return [
+            f"The log of replica {voter.replica_id} lacks {version}. This confirms its loss. If a "
+            "replica or a copy has that version, restore from it instead."
+            for voter in self.present_voters
+            if base and voter.replica_id == base.replica_id
+            if (version := self.survey.get_lost_version(voter))
+        ]
 
     async def _require_revocations(self, plan: ForcedPlan) -> None:
         """The base can lack some, and the generation serves as soon as it is signed."""

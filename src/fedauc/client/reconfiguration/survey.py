@@ -105,6 +105,10 @@ class Survey:
         answer = self._get_answer(voter)
         return bool(answer and answer.requires_archive_choice)
 
+    def get_lost_version(self, voter: Voter) -> str:
+        answer = self._get_answer(voter)
+        return answer.lost_version if answer else ""
+
     def is_serving(self, voter: Voter) -> bool:
         answer = self._get_answer(voter)
         digest = self._config.credentials.pin.digest

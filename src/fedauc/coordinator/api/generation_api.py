@@ -20,9 +20,19 @@ from fedauc.pki.identity import Identity
 from fedauc.protocol import generation_messages as api
 from fedauc.replication.contract.generation import Generation, GenerationError, Voter
 from fedauc.replication.service import LogService
-from fedauc.rounds.state.records import AllowlistRecord, CertificatesRevoked, KeyChanged
+from fedauc.rounds.policy.witnesses import describe_lost_version
+from fedauc.rounds.state.records import (
+    AllowlistRecord,
+    CertificatesRevoked,
+    KeyChanged,
+    RecordError,
+    VersionsLost,
+    decode_record,
+)
 from fedauc.transport.endpoints import Connection, RefusedError
 from fedauc.transport.link import Link
+
+MAX_LOSS_RECORD_BYTES = 4096  # It has two names of at most 64 characters, and a digest.
 
 _decode_request = msgspec.msgpack.Decoder(api.GenerationRequest).decode
 
@@ -112,7 +122,16 @@ class GenerationApi:
             conflicts,
             self._config.requires_archive_choice,
             {item.number: item.voters for item in generations},
+            self._describe_lost_version(),
         )
+
+    def _describe_lost_version(self) -> str:
+        """A sealed replica applies no entry, but only a forced generation follows such a record."""
+        with suppress(RecordError):
+            record = decode_record(self._log.read_last_entry(MAX_LOSS_RECORD_BYTES))
+            if isinstance(record, VersionsLost):
+                return describe_lost_version(record)
+        return ""
 
     def _prepare_generation(self, request: api.PrepareGeneration, connection: Connection) -> None:
         parent, url = request.parent, request.archive_url

@@ -35,6 +35,7 @@ from fedauc.replication.storage.generation_entries import (
     create_start,
     find_last_data_index,
     find_record_index,
+    get_application_data,
     list_generations,
     read_generation,
 )
@@ -210,6 +211,15 @@ class Participant:
         indexes = (start.record_index for start in self.store.metadata.generation_starts)
         stored_indexes = [index for index in indexes if index <= self.store.last_index]
         return list(list_generations(self.store, stored_indexes).values())
+
+    def read_last_entry(self, max_bytes: int) -> bytes:
+        """Return the last non-empty entry, committed or not, or b"" if it is long or unreadable."""
+        if index := find_last_data_index(self.store, 0):
+            record = self.store.locate_record(index)[1]
+            if not record.is_gap and record.header.data_bytes <= max_bytes:
+                with suppress(EntryUnavailableError):
+                    return get_application_data(self.store.read_part(index, "data"))
+        return b""
 
     def propose_generation(self, generation: Generation) -> None:
         if generation.digest == self.generation.digest:

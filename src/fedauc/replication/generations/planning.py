@@ -26,6 +26,7 @@ class ForcedPlan(NamedTuple):
     warnings: list[
         str
     ]  # What the generation may lose. Empty if it loses nothing within the budget.
+    rollback_warnings: list[str]  # Committed entries of the sealed logs that the base lacks.
 
 
 class _Candidate(NamedTuple):
@@ -103,11 +104,17 @@ def plan_forced_generation(
                 f"{_describe_log(selected)} and {_describe_log(candidate)} are of two histories. "
                 "Name the generation to give up with --discard DIGEST"
             )
-    warnings = []
+    warnings, rollback_warnings = [], []
     if selected.base.replica_id is not None:
         same_reports = [item for item in eligible if item.log_start.digest == selected.digest]
         _require_known_entries(same_reports, selected)
         warnings += _list_log_warnings(same_reports, selected, parent)
+        rollback_warnings = [
+            f"Replica {report.replica_id} has committed entries up to {report.commit_index}, which "
+            "that log lacks. To keep them, restore from that replica as from a copy."
+            for report in same_reports
+            if report.commit_index > selected.base.last_index
+        ]
     elif parent is None or parent.archive_url != archive_url:
         warnings.append(
             f"Generation {selected.number} did not write to this archive, so any entries after "
@@ -135,7 +142,7 @@ def plan_forced_generation(
     )
     generation = replace(generation, history_id=generation.digest)
     _require_size(generation)
-    return ForcedPlan(generation, warnings)
+    return ForcedPlan(generation, warnings, rollback_warnings)
 
 
 def _list_candidates(reports: list[DirectoryReport], end: ArchiveEnd | None) -> list[_Candidate]:

@@ -44,8 +44,11 @@ def describe_loss(state: ClusterState, history_id: str) -> str:
     if not (loss := state.version_loss) or loss.history_id != history_id:
         return ""
     return (
-        f"the cluster has stopped, because its log lacks version {loss.version} of model "
-        f"{loss.model_name!r}, which {loss.witness} had seen. Restore it from a replica or a copy "
-        "that has that version, or confirm the loss: run `fedauc recover` on each replica, and "
-        "then `fedauc reconfigure --force`"
+        f"the cluster has stopped, because its log lacks {describe_lost_version(loss)}. Restore it "
+        "from a replica or a copy that has that version, or confirm the loss: run `fedauc recover` "
+        "on each replica, and then `fedauc reconfigure --force`"
     )
+
+
+def describe_lost_version(loss: VersionsLost) -> str:
+    return f"version {loss.version} of model {loss.model_name!r}, which {loss.witness} had seen"
