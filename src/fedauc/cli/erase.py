@@ -63,8 +63,6 @@ def erase_tables(
             return
         details = _wait_for_replicas(cluster, erasure.record_index, timeout)
         copies = PendingCopies(operator, cluster.get_generation())
-    if copies_deleted:
-        copies.forget_copies()
     print_table(
         ["replica", "erasure"], [[key, item or "complete"] for key, item in details.items()]
     )

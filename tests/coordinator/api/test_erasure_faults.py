@@ -12,6 +12,7 @@ import pytest
 from fedauc.client.reconfiguration.change import ChangeRequest
 from fedauc.client.reconfiguration.planned import PlannedChange
 from fedauc.deployment.config import load_operator_config
+from fedauc.deployment.pending_copies import PendingCopies
 from fedauc.replication.contract import records
 from fedauc.replication.storage.offline import open_log_read_only
 from fedauc.rounds.state.records import is_chunk_entry
@@ -135,3 +136,14 @@ def test_confirmed_erasure_leaves_no_row_in_any_file(tmp_path, seed):
         campaign.erase_tables(date, old_rows)
         assert list_files_with_rows(tmp_path, campaign.rows - old_rows)
         campaign.erase_tables("2999-01-01", campaign.rows)
+
+
+def test_declaration_through_the_python_api_covers_the_authoritys_record(tmp_path):
+    with open_runbook(tmp_path, replica_count=1) as runbook:
+        config = load_operator_config(runbook.cluster.directory / "operator")
+        PendingCopies(config.directory, config.get_generation()).add_copy("key", "replica 3")
+        for are_copies_deleted in False, True:
+            runbook.client.erase_tables(datetime.now(UTC), are_copies_deleted)
+            result = runbook.cluster.run_command("erase")
+            assert ("copied the log to replica 3" in result.stderr) != are_copies_deleted
+            assert (result.returncode == 0) == are_copies_deleted

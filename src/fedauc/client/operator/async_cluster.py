@@ -22,6 +22,7 @@ from fedauc.client.operator.connection import ClusterConnection, Result, is_outc
 from fedauc.client.operator.evaluation_request import create_evaluation_settings
 from fedauc.client.operator.seen_versions import save_seen_version
 from fedauc.deployment.config import load_operator_config
+from fedauc.deployment.pending_copies import PendingCopies
 from fedauc.evaluation.result import EvaluationResult
 from fedauc.pki.allowlist import Allowlist, create_revocation
 from fedauc.pki.identity import DEFAULT_MODEL, OPERATOR_ROLES, Role, validate_name
@@ -78,9 +79,12 @@ class AsyncCluster:
     async def erase_tables(self, before: datetime, are_copies_deleted: bool = False) -> api.Erasure:
         if (timestamp := _get_timestamp(before)) <= 0:
             raise RequestError(f"before must be later than 1970-01-01, got {before.isoformat()}")
-        return await self._connection.call_conditionally(
+        erasure = await self._connection.call_conditionally(
             lambda: api.EraseTables(timestamp, time.time(), bool(are_copies_deleted)), api.Erasure
         )
+        if are_copies_deleted:
+            PendingCopies(self._connection.config.directory, self.get_generation()).forget_copies()
+        return erasure
 
     async def set_retention(self, days: float | None) -> api.Erasure:
         if days is not None and not 0 < days <= api.MAX_RETENTION_DAYS:
