@@ -22,5 +22,5 @@ Cells are the members' matched rows, with the chance level in parentheses. Each 
 - **Attempts:** with `sum_noise` at 5.5 and at 16, the expected failure still ranked the row with 50 copies first.
   [Swapped cells](daily-sums-reveal-rows.md) did not reliably hide bursts in the network stage, and cost too much.
 - **Outcome: given up.** A burst is a pattern that the rules are meant to learn. Hiding k rows takes k times the noise, and three times [already costs .012 recall](../../decisions/term-rotation.md#rule-rounds).
-- **Not measured:** a fit to 60,000 rows was stopped before its first sweep had ended. No fit ran on the legitimate class.
+- **Not measured:** a fit to 60,000 rows was stopped before its first sweep had ended. One with `--sum-noise 5.5` was stopped after 16 of its 40 sweeps, too early to compare. No fit ran on the legitimate class.
 - **Test:** `test_boosting_sums_of_32_000_fraud_rows_do_not_identify_a_row_with_50_copies`.

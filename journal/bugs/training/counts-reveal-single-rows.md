@@ -31,7 +31,8 @@ the merchant tables suggested its form, and it was not tuned further. Where sing
 ## Cost
 
 Five unused seeds of `card_window` (7101 to 7105) had a median of **.9477; .431**, and at worst .9476; .429. The target is .9453; .411, and pooled LightGBM has .9473; .421.
-Those jobs had a fixed multiplier of 1.98. One of them also ran without it, and had .9485; .434. Its report rows reached the target's level about five rounds earlier, which is 2.5 s on three sites by calculation.
+Those jobs had a fixed multiplier of 1.98. Four of them also ran without it: the noise cost .0005 to .0008 AUC, and .001 to .008 recall.
+On the report rows, measured every five rounds, they reached the target's level 5, 10 and 10 rounds later, and once 10 earlier. That is up to 5 s on three sites, by calculation.
 
 A small hostile set attacked jobs of 20 network and 30 boosting rounds from version 20 on, with seed 7101:
 
