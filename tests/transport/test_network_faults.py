@@ -51,6 +51,32 @@ async def test_connection_that_drops_bytes_is_replaced_before_its_timeout(networ
         await wait_until_async(lambda: network.served.messages == [b"resumed"])
 
 
+@pytest.mark.parametrize("direction", BOTH_DIRECTIONS)
+@run_in_loop
+async def test_stall_lasts_if_each_new_connection_stalls_too(network, monkeypatch, direction):
+    """As on a path that drops full-size packets. A leader hands over only after a lasting stall."""
+    for name in "EARLY_STALL_INTERVALS", "MAX_STALL_BACKOFF_INTERVALS":
+        monkeypatch.setattr(endpoints, name, 10_000, raising=False)
+    async with maintain_connection(network) as link:
+        link.drop_bytes(direction)
+        await wait_until_async(lambda: len(network.dialed.connections) == 2)
+        link.drop_bytes(direction)
+        await wait_until_async(lambda: network.dialed.connections[1].is_stalled)
+        await asyncio.sleep(0.6)
+        assert link.connection_count == 2
+        assert network.served.connections[-1].is_stalled
+
+
+@run_in_loop
+async def test_member_connects_again_after_repeated_stalls(network):
+    async with maintain_connection(network) as link:
+        for count in 2, 3, 4:
+            link.drop_bytes(*BOTH_DIRECTIONS)
+            await wait_until_async(lambda count=count: len(network.dialed.connections) == count)
+        network.dialed.connections[-1].send(b"resumed")
+        await wait_until_async(lambda: network.served.messages == [b"resumed"])
+
+
 @run_in_loop
 async def test_connection_to_a_busy_server_is_kept(network):
     async with maintain_connection(network):

@@ -15,6 +15,8 @@
   connection that drops bytes from a server that is busy, which completes no handshake either.
   The same fault can drop the new handshake, so those dials have a `HandshakeWatchdog`, as has the
   first one. A dial after a closed connection has none, because all members then dial at once.
+- A path that drops full-size packets passes handshakes, and stalls each new connection. So a member
+  then delays its next dial, which lets the leader hand over, or the replica replace its host.
 - A server's members have a shared limit for their unfinished messages, in `LongMessages`.
 """
 
@@ -26,7 +28,7 @@ import ssl
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 
 from fedauc.errors import FedaucError
@@ -69,6 +71,9 @@ MIN_BACKOFF_SECONDS = 0.1
 BACKOFF_FACTOR = 1.2  # A client returns within about a fifth of the outage's duration.
 MAX_BACKOFF_SECONDS = 2.0
 MAX_REFUSAL_BACKOFF_SECONDS = 60.0
+# In ping intervals. A stall is early in a connection's first ones. After consecutive connections
+# with one, a member waits for as many, and twice as long each time, up to the maximum.
+EARLY_STALL_INTERVALS, MAX_STALL_BACKOFF_INTERVALS = 6, 40
 
 _REFUSAL_PREFIX = "refused the connection: "
 _MISMATCH_PREFIX = "the generations differ: "
@@ -303,12 +308,14 @@ async def maintain_connection(
     """Reconnect until cancelled, which closes the connection. `on_error` gets each failure."""
     current: Connection | None = None
     changed = asyncio.Event()
+    early_deadline: float | None = None  # Of `current`, until its first stall or its end.
 
     def accept_replacement(connection: Connection) -> None:
-        nonlocal current
+        nonlocal current, early_deadline
         if current:
             current.close_as_replaced("the connection stalled, and a new one replaced it")
         current = connection
+        early_deadline = time.monotonic() + EARLY_STALL_INTERVALS * TIMEOUTS.ping_interval_seconds
         connection.on_stall_change = changed.set
         connection.closed.add_done_callback(lambda _: changed.set())
         accept(connection)
@@ -321,7 +328,13 @@ async def maintain_connection(
             raise RefusedError("the previous connection has resumed")
         accept_replacement(connection)
 
+    async def wait_for_state(is_expected_connected: bool) -> None:
+        while is_connected() != is_expected_connected:
+            changed.clear()
+            await changed.wait()
+
     backoff_seconds, refusal_seconds, may_probe = MIN_BACKOFF_SECONDS, 0.0, True
+    early_stall_count = 0  # Of consecutive connections.
     try:
         while True:
             identity = credentials.identity
@@ -353,16 +366,29 @@ async def maintain_connection(
                     seconds = refusal_seconds * random.uniform(0.5, 1)
                     await _wait_for_new_certificate(credentials, identity.serial, seconds)
             start_time = time.monotonic()
-            while is_connected():
-                changed.clear()
-                await changed.wait()
+            await wait_for_state(False)
             if time.monotonic() - start_time > MAX_BACKOFF_SECONDS:
                 backoff_seconds = MIN_BACKOFF_SECONDS
+            if current and early_deadline and identity.role == "member":
+                is_early = current.is_stalled and time.monotonic() < early_deadline
+                early_stall_count, early_deadline = (early_stall_count + 1) * is_early, None
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(_compute_stall_backoff(early_stall_count)):
+                        await wait_for_state(True)
+                        early_stall_count = 0  # It was only slow.
             await asyncio.sleep(backoff_seconds * random.uniform(0.5, 1))
             backoff_seconds = min(BACKOFF_FACTOR * backoff_seconds, MAX_BACKOFF_SECONDS)
     finally:
         if current:
             current.close("the client is shutting down")
+
+
+def _compute_stall_backoff(early_stall_count: int) -> float:
+    """Return seconds. A single stall may be that of one connection, so it costs none."""
+    if early_stall_count < 2:
+        return 0.0
+    interval_count = EARLY_STALL_INTERVALS << early_stall_count - 2
+    return min(interval_count, MAX_STALL_BACKOFF_INTERVALS) * TIMEOUTS.ping_interval_seconds
 
 
 async def _wait_for_new_certificate(credentials: Credentials, serial: int, seconds: float) -> None:
