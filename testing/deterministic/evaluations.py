@@ -63,7 +63,7 @@ class EvaluationWorkload(SystemWorkload):
     def _is_expected_failure(self, job: Job) -> bool:
         """A result must be refused if only one member's rows differ from an earlier result's.
 
-        That is expected if the earlier result excluded the member, or it lacks one job's task. So
+        That is expected if the earlier result lacks the member, or it lacks one job's task. So
         is the refusal of a class that at most one honest member has. The last member is hostile.
         """
         answers = {key[:2] for key in self._updates}
@@ -79,13 +79,13 @@ class EvaluationWorkload(SystemWorkload):
         records = (decode_record(entry.data) for entry in self._cluster.checker.committed)
         ceilings = {item.name: item.row_ceilings for item in self._consortium.enrollments}
         return any(
-            f"those of job {record.job_id} by only {row_count} {class_name} rows ({member.name}), "
-            f"and a difference of the results could reveal the rows of {member.name};" in job.reason
+            f"those of job {record.job_id} by only {row_count} {class_name} rows (" in job.reason
+            and f"the results could reveal the rows of {member.name};" in job.reason
             for record in records
             if isinstance(record, EvaluationCommitted)
             if record.job_id < job.job_id and record.result.version == job.evaluated_version
             for index, member in enumerate(record.result.members)
-            if member.status == "excluded"
+            if member.status in ("excluded", "missing")
             or ((job.job_id, index) in answers) != ((record.job_id, index) in answers)
             for class_name, row_count in zip(CLASS_NAMES, ceilings[member.name] or (), strict=True)
         )

@@ -15,6 +15,7 @@ def test_refusal_refers_only_to_the_report_of_another_job(earlier_job_id, has_re
     leader = SimpleNamespace(
         _job=SimpleNamespace(job_id=7, plan=SimpleNamespace(settings=TrainingSettings())),
         _history=SimpleNamespace(row_counts={earlier_job_id: dict.fromkeys("abc", (50, 500))}),
+        _announcements=[],
     )
     members = [MemberCounts(name, "counted", (50, 500)) for name in "ab"]
     with pytest.raises(TrainingError, match="could reveal the rows of c") as error:
@@ -48,7 +49,7 @@ def test_only_holder_of_a_class_is_evaluated_if_no_other_may_have_it(ceilings, i
 
 
 def test_history_has_the_evaluations_of_other_versions_with_equal_weights():
-    def read_record(index):
+    def read_record(index, record_type):
         yield from ()
         return SimpleNamespace(result=index, amount_row_counts=[], sketches=b"")
 
@@ -64,7 +65,7 @@ def test_history_has_the_evaluations_of_other_versions_with_equal_weights():
         ],
     )
     leader = SimpleNamespace(
-        _state=SimpleNamespace(list_finished_evaluations=lambda: jobs),
+        _state=SimpleNamespace(list_finished_evaluations=lambda: jobs, announcement_indexes={}),
         _layout=SimpleNamespace(settings=SimpleNamespace(version=5)),
         _history=SimpleNamespace(add_result=lambda result, *_: results.append(result)),
         _weights_digest="equal",

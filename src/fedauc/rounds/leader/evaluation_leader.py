@@ -2,19 +2,23 @@
 
 It adds no version. Only a `Refinement` passes from one epoch to the next, and a new leader starts
 without it.
+
+Invariant: the log has a sum's row counts before any replica can open it, so each sum is compared
+with all earlier ones, also with those whose result was lost.
 """
 
 import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 from xxhash import xxh3_128_hexdigest
 
-from fedauc.evaluation.differences import count_differing_rows, find_isolation
+from fedauc.evaluation.differences import RowCounts, count_differing_rows, find_isolation
 from fedauc.evaluation.disclosure import OpeningHistory, Openings, select_opened_counts
 from fedauc.evaluation.figures import (
     add_weighted_recalls,
@@ -44,7 +48,7 @@ from fedauc.evaluation.validity import (
 )
 from fedauc.masking.codec import UpdateCodec
 from fedauc.masking.leader import EpochMembers, LeaderAggregator
-from fedauc.masking.plan import Integers
+from fedauc.masking.plan import Integers, SumPlan
 from fedauc.masking.quantization import Vectors
 from fedauc.masking.shares import SumShare, add_partial_sums
 from fedauc.masking.summaries import Summaries
@@ -61,7 +65,13 @@ from fedauc.rounds.messages.role_messages import OpenWithheld, RoleResult, Withh
 from fedauc.rounds.policy.quorum import CLASS_NAMES, join_names
 from fedauc.rounds.state.model_state import ModelState
 from fedauc.rounds.state.record_reader import RecordReader
-from fedauc.rounds.state.records import EvaluationCommitted, Masking, Record, UpdateRecord
+from fedauc.rounds.state.records import (
+    EvaluationAnnounced,
+    EvaluationCommitted,
+    Masking,
+    Record,
+    UpdateRecord,
+)
 from fedauc.training.contract.interface import OpenedSum, TrainingError
 
 READ_RETRY_SECONDS = 0.5
@@ -69,6 +79,8 @@ NO_ROWS_DETAIL = "has no row that did not train this version, or fewer than its 
 INVALID_DETAIL = "a class was left out, because it or another member of its group was refused"
 EXCESSIVE_DETAIL = "its group's scores would change the AUC by more than the group's enrolled share"
 MAX_DETAIL_FINDING_COUNT = 3  # An honest member has no more.
+
+RecordT = TypeVar("RecordT", EvaluationAnnounced, EvaluationCommitted)
 
 
 class Refinement(NamedTuple):
@@ -84,15 +96,31 @@ class Refinement(NamedTuple):
         )
 
 
+class _EarlierSum(NamedTuple):
+    job_id: int
+    row_counts: RowCounts
+    has_report: bool
+
+
 class CountSum(MaskedSum):
     """The helper withholds a part of its share until the leader has seen the segments' sizes."""
 
     def __init__(
-        self, epochs: Epochs, version: int, layout: Layout, vectors: Vectors, *limits: int
+        self,
+        epochs: Epochs,
+        version: int,
+        layout: Layout,
+        vectors: Vectors,
+        *limits: int,
+        earlier_members: Sequence[int] = (),
     ) -> None:
-        """`limits` are the member count and `min_sum_rows`."""
+        """`limits` are the member count and `min_sum_rows`.
+
+        If all `earlier_members` have updates, the sum has only those.
+        """
         self._layout, self._codec = layout, UpdateCodec(layout.length, UNIT_NORMS)
-        aggregator = LeaderAggregator(EpochMembers(limits[0]), version, self._codec, vectors)
+        members = EpochMembers(limits[0])
+        aggregator = LeaderAggregator(members, version, self._codec, vectors, earlier_members)
         super().__init__(epochs, aggregator, limits[0], limits[1], layout.open_length)
         self._own_share = np.zeros((2, layout.length), np.uint32)
         self._withheld_share: bytes | None = None
@@ -108,8 +136,7 @@ class CountSum(MaskedSum):
         """The result has no aggregate, because `open_counts` returns the sum."""
         self._own_share = add_partial_sums(partial_sums).get_gradients()
         summaries, _ = self.aggregator.summarize_updates()
-        reply = self.screening.reply if self.screening else b""
-        opened = OpenedSum(self._codec.create_empty_aggregate(0), summaries, reply)
+        opened = OpenedSum(self._codec.create_empty_aggregate(0), summaries, b"")
         return opened, self.describe_masking(has_wrapped=False)
 
     def open_counts(
@@ -183,6 +210,7 @@ class EvaluationLeader(EpochLeader):
         self._round = SumRound(self._context, next(round_ids))
         self._sum: CountSum | None = None
         self._planned: CountPlan
+        self._announcements: list[EvaluationAnnounced] = []  # Of the sums without a result.
         self._steps = self._run_evaluation()
 
     def handle_role_result(self, message: RoleResult) -> None:
@@ -221,19 +249,21 @@ class EvaluationLeader(EpochLeader):
         for job in self._state.list_finished_evaluations():
             is_same = job.evaluation and job.evaluation.weights_digest == self._weights_digest
             if is_same or job.evaluated_version == self._layout.settings.version:
-                record = yield from self._read_record(job.last_index)
+                record = yield from self._read_record(job.last_index, EvaluationCommitted)
                 self._history.add_result(record.result, record.amount_row_counts, record.sketches)
+        for index in self._state.announcement_indexes.get(self._weights_digest, ()):
+            self._announcements.append((yield from self._read_record(index, EvaluationAnnounced)))
         if self._refinement:
             record = self._refinement.coarse_record
             self._history.add_result(record.result, record.amount_row_counts, record.sketches)
 
-    def _read_record(self, index: int) -> Steps[EvaluationCommitted]:
+    def _read_record(self, index: int, record_type: type[RecordT]) -> Steps[RecordT]:
         """Let the event loop run first. An error would end the generator, so wait for a repair."""
         yield -math.inf
         while True:
             with suppress(EntryUnavailableError):
                 record = self._reader.read_record(index)
-                assert isinstance(record, EvaluationCommitted)
+                assert isinstance(record, record_type)
                 return record
             yield self._environment.get_monotonic_time() + READ_RETRY_SECONDS
 
@@ -245,18 +275,20 @@ class EvaluationLeader(EpochLeader):
         while self._epochs.helper_id is None:
             yield math.inf
         limits = len(plan.row_ceilings), plan.settings.min_sum_rows
-        self._sum = CountSum(self._epochs, self._state.version, layout, vectors, *limits)
+        announced = self._state.job_state.evaluation_announcement
+        # A member that joined a repetition would be its only difference from the lost sum.
+        indexes = (
+            sorted(self._job.members[name] for name in announced.row_counts) if announced else []
+        )
+        self._sum = CountSum(
+            self._epochs, self._state.version, layout, vectors, *limits, earlier_members=indexes
+        )
         request = SumRequest(vectors, UNIT_NORMS, self._plan_sum)
-        opened, updates, masking = yield from self._round.run(request, self._sum, generator)
-        is_counted = np.frombuffer(masking.levels, np.uint8).reshape(-1, 2) > 0
-        screening = msgspec.msgpack.decode(opened.screening_reply, type=CountScreening)
+        _, updates, masking = yield from self._round.run(
+            request, self._sum, generator, self._announce_sum
+        )
+        members, screening = self._list_screened_members()
         names = [self._names[updates[index].member_index] for index in screening.excessive_indexes]
-        members = [
-            msgspec.structs.replace(item, detail=EXCESSIVE_DETAIL) if item.name in names else item
-            for item in self._list_members(updates, self._planned.row_counts * is_counted)
-        ]
-        self._require_rows(members)
-        self._require_difference(members)  # The screener may have left out some.
         openings = self._history.list_openings({item.name: item.row_counts for item in members})
         holder_counts = np.count_nonzero([member.row_counts for member in members], axis=0)
         sums, is_opened = yield from self._sum.open_counts(openings, holder_counts)
@@ -266,6 +298,31 @@ class EvaluationLeader(EpochLeader):
         counts = (sums.amount_row_counts[0] * is_opened.amounts[0, :, 0]).tolist()
         fields = result.job_id, environment.replica_id, updates, masking, result, counts, sketches
         return EvaluationCommitted(*fields), sums
+
+    def _list_screened_members(self) -> tuple[list[MemberCounts], CountScreening]:
+        assert self._sum and self._sum.screening
+        result = self._sum.screening
+        updates, levels = self._sum.list_updates(), np.frombuffer(result.levels, np.uint8)
+        counted = self._planned.row_counts * (self._planned.plan.get_term_levels(levels) > 0)
+        screening = msgspec.msgpack.decode(result.reply, type=CountScreening)
+        names = {self._names[updates[index].member_index] for index in screening.excessive_indexes}
+        members = [
+            msgspec.structs.replace(item, detail=EXCESSIVE_DETAIL) if item.name in names else item
+            for item in self._list_members(updates, counted)
+        ]
+        return members, screening
+
+    def _announce_sum(self, plan: SumPlan, levels: NDArray[np.uint8]) -> Steps[None]:
+        members, _ = self._list_screened_members()
+        self._require_rows(members)
+        self._require_difference(members)  # The screener may have left out some.
+        names = {self._names[index] for index in plan.member_indexes.tolist()}
+        row_counts = {item.name: item.row_counts for item in members if item.name in names}
+        record = EvaluationAnnounced(self._job.job_id, self._weights_digest, row_counts)
+        if self._state.job_state.evaluation_announcement != record:
+            self._propose_record(record)
+        while self._state.job_state.evaluation_announcement != record:
+            yield math.inf
 
     def _withhold_similar_histograms(self, sums: CountVectors) -> Steps[bytes]:
         """Set their counts to 0, and return the sketches of the others."""
@@ -344,21 +401,34 @@ class EvaluationLeader(EpochLeader):
     def _require_difference(self, members: list[MemberCounts]) -> None:
         min_count = self._job.plan.settings.min_sum_rows
         current = {member.name: member.row_counts for member in members}
-        earlier = self._history.row_counts
-        if (isolation := find_isolation(list(earlier.values()), current, min_count)) is None:
+        earlier = [
+            *(_EarlierSum(item.job_id, item.row_counts, False) for item in self._announcements),
+            # A refinement's coarse result has no report.
+            *(
+                _EarlierSum(job_id, counts, job_id != self._job.job_id)
+                for job_id, counts in self._history.row_counts.items()
+            ),
+        ]
+        earlier.sort(key=lambda item: item.job_id)
+        isolation = find_isolation([item.row_counts for item in earlier], current, min_count)
+        if isolation is None:
             return
         index, name = isolation
-        counts = {key: count_differing_rows(item, current)[index] for key, item in earlier.items()}
-        job_id = min(reversed(counts), key=counts.__getitem__)
-        names = [key for key, pair in current.items() if pair != earlier[job_id].get(key, (0, 0))]
+        job_id, counts, has_report = min(
+            reversed(earlier),
+            key=lambda item: count_differing_rows(item.row_counts, current)[index],
+        )
+        names = [key for key, pair in current.items() if pair != counts.get(key, (0, 0))]
         isolated = f"the rows of {name}" if name else f"under min_sum_rows={min_count} rows"
         source, remedy = f"job {job_id}", f"use `fedauc job report {job_id}` until"
-        if job_id == self._job.job_id:  # A refinement, whose coarse result has no report.
-            source, remedy = "this job's previous count", "evaluate again once"
+        if not has_report:
+            source = f"an unreported count of job {job_id}"
+            remedy = "evaluate again once the same members take part, or"
         raise TrainingError(
-            f"the members' counts differ from those of {source} by only {counts[job_id]} "
-            f"{CLASS_NAMES[index]} rows ({join_names(names)}), and a difference of the results "
-            f"could reveal {isolated}; {remedy} more members have new rows"
+            f"the members' counts differ from those of {source} by only "
+            f"{count_differing_rows(counts, current)[index]} {CLASS_NAMES[index]} rows "
+            f"({join_names(names)}), and a difference of the results could reveal {isolated}; "
+            f"{remedy} more members have new rows"
         )
 
     def _list_members(self, updates: list[UpdateRecord], counted: Integers) -> list[MemberCounts]:

@@ -26,6 +26,7 @@ from fedauc.rounds.state.records import (
     ChunkStored,
     CountAnnounced,
     DecodedRecord,
+    EvaluationAnnounced,
     EvaluationCommitted,
     JobAborted,
     JobDescription,
@@ -77,6 +78,7 @@ class JobState(msgspec.Struct):
     snapshot_index: int = 0  # The log index of the newest snapshot.
     repetition_index: int = 0  # That of the newest `RoundRepeated` after it, or 0.
     count_announcements: dict[int, CountAnnounced] = {}  # The newest, by fold index.
+    evaluation_announcement: EvaluationAnnounced | None = None  # The newest.
     pool_indexes: dict[int, int] = {}  # The log index of each version in its pool.
     report_indexes: list[int] = []  # Those of its `MembersReported`.
     members_with_new_data: set[str] = set()
@@ -106,6 +108,8 @@ class ModelState(msgspec.Struct):
     accepted: dict[int, UpdateRecord] = {}  # Each member's newest accepted update.
     previously_accepted: dict[int, UpdateRecord] = {}  # The one before. It too may lack a receipt.
     evaluated: dict[int, UpdateRecord] = {}  # Each member's newest in an evaluation.
+    # By weights digest: the log index of each `EvaluationAnnounced` whose sum has no result.
+    announcement_indexes: dict[str, list[int]] = {}
     # By member index: the newest jobs that have versions, but none with an update of that member.
     missed_job_ids: dict[int, list[int]] = {}
 
@@ -259,7 +263,12 @@ class ModelState(msgspec.Struct):
             case EvaluationCommitted():
                 self._require_running_job(record.job_id)
                 self.evaluated.update({update.member_index: update for update in record.updates})
+                self._remove_announcement(record)
                 self._end_job(state="finished", evaluation=summarize_result(record.result))
+            case EvaluationAnnounced() if running_job and running_job.job_id == record.job_id:
+                job_state.evaluation_announcement = record
+                indexes = self.announcement_indexes.setdefault(record.weights_digest, [])
+                indexes.append(self.applied_index)
             case CountAnnounced() if running_job and running_job.job_id == record.job_id:
                 job_state.count_announcements[record.fold_index] = record
             case RoundRepeated():
@@ -274,6 +283,15 @@ class ModelState(msgspec.Struct):
             case JobAborted():
                 self._require_running_job(record.job_id)
                 self._end_job(state=record.state, reason=record.reason)
+
+    def _remove_announcement(self, record: EvaluationCommitted) -> None:
+        """The result may be that of an earlier count, if the newest one failed."""
+        announced = self.job_state.evaluation_announcement
+        counts = {member.name: member.row_counts for member in record.result.members}
+        if announced and counts == dict.fromkeys(counts, (0, 0)) | announced.row_counts:
+            indexes = self.announcement_indexes.pop(announced.weights_digest)[:-1]
+            if indexes:
+                self.announcement_indexes[announced.weights_digest] = indexes
 
     def _is_next_job(self, job_id: int) -> bool:
         return self.queue[job_id] is self.get_next_job()

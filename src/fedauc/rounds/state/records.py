@@ -218,6 +218,14 @@ class CountAnnounced(BaseRecord, frozen=True):
     terms: bytes  # From `SumPlan.describe_opening`.
 
 
+class EvaluationAnnounced(BaseRecord, frozen=True):
+    """Precedes the opening of an evaluation's sum, because its result may never commit."""
+
+    job_id: int
+    weights_digest: str
+    row_counts: dict[str, tuple[int, int]]  # Those in the sum, of each member with an update.
+
+
 class EvaluationCommitted(BaseRecord, frozen=True):
     """Finishes an evaluation, and accepts its updates. It is no version."""
 
@@ -266,6 +274,7 @@ Record = (
     | EvaluationCommitted
     | RoundRepeated
     | CountAnnounced
+    | EvaluationAnnounced
     | JobAborted
     | MembersReported
     | VersionPromoted

@@ -21,6 +21,7 @@ from fedauc.rounds.state.records import (
     ChunkStored,
     CountAnnounced,
     DecodedRecord,
+    EvaluationAnnounced,
     EvaluationCommitted,
     EventAudited,
     JobAborted,
@@ -179,6 +180,7 @@ class ClusterState(msgspec.Struct):
                 | JobAborted()
                 | MembersReported()
                 | CountAnnounced()
+                | EvaluationAnnounced()
             ):
                 if not 1 <= record.job_id < self.next_job_id:
                     raise RecordError(

@@ -5,6 +5,7 @@ from collections import defaultdict
 from fedauc.simulation.checker.records import (
     DEFAULT_MODEL,
     CountAnnounced,
+    EvaluationAnnounced,
     EvaluationCommitted,
     JobAborted,
     JobQueued,
@@ -33,7 +34,7 @@ class JobTable:
                 return self._add_job(index, record)
             case RoundRepeated():
                 return self._model_names.get(record.attempt.job_id, DEFAULT_MODEL)
-            case CountAnnounced():
+            case CountAnnounced() | EvaluationAnnounced():
                 return self._model_names.get(record.job_id, DEFAULT_MODEL)
             case VersionCommitted() | EvaluationCommitted() | JobAborted():
                 name = self._model_names.get(record.job_id, DEFAULT_MODEL)

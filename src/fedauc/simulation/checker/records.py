@@ -207,6 +207,10 @@ class EventAudited(BaseRecord):
     """The simulation's own read of the log appends one."""
 
 
+class EvaluationAnnounced(BaseRecord):
+    job_id: int
+
+
 class JobAborted(BaseRecord):
     job_id: int
 
@@ -223,6 +227,7 @@ Record = (
     | EvaluationCommitted
     | RoundRepeated
     | CountAnnounced
+    | EvaluationAnnounced
     | JobAborted
     | MembersReported
     | VersionPromoted
