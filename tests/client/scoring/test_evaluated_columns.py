@@ -205,3 +205,14 @@ def test_own_scores_beyond_float32_have_the_auc_of_their_order(scored):
     table = set_column(BANK_TABLE, "own_score", scores := 1e300 * scored[1].astype(float))
     result = compare_models(scored[0], "column:own_score", table, all_rows=True)
     assert result.second.auc.value == pytest.approx(roc_auc_score(LABELS, scores))
+
+
+@pytest.mark.parametrize("min_exponent", [-30, -100, -200, -320])
+def test_tiny_own_probabilities_have_the_auc_of_their_order(scored, min_exponent):
+    """A naive Bayes model gives those. After an overflow, LAPACK may never return."""
+    scores = 10 ** (min_exponent * np.exp(-0.1 * (scored[1] - scored[1].min()).astype(float)))
+    scores[scored[1] > np.quantile(scored[1], 0.999)] = 1
+    table = set_column(BANK_TABLE, "own_score", scores)
+    with np.errstate(over="raise"):
+        result = compare_models(scored[0], "column:own_score", table, all_rows=True)
+    assert result.second.auc.value == pytest.approx(roc_auc_score(LABELS, scores))

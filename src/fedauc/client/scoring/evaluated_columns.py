@@ -63,9 +63,10 @@ class EvaluatedColumns:
         return np.concatenate(self._weights) if self.weight_column else None
 
     def get_scores(self) -> Numbers:
-        """Scores beyond float32 would overflow the metrics, so their ranks replace them."""
-        scores = np.concatenate(self._scores)
-        if np.abs(scores).max(initial=0) > np.finfo(np.float32).max:
+        """Scores too large or too small for float32 overflow the metrics, so ranks replace them."""
+        scores, limits = np.concatenate(self._scores), np.finfo(np.float32)
+        magnitudes = np.abs(scores[scores != 0])
+        if ((magnitudes < limits.smallest_subnormal) | (magnitudes > limits.max)).any():
             return np.unique(scores, return_inverse=True)[1].astype(np.float64)
         return scores
 
