@@ -252,3 +252,18 @@ def test_false_folds_cost_no_more_than_skipped_ones(name, false_folds, cell_coun
 def test_no_true_fold_is_skipped(seed, cell_count):
     aucs = [measure_rate_auc(seed, cell_count, skipped_folds=[i]) for i in range(FOLD_COUNT)]
     assert measure_rate_auc(seed, cell_count) > max(aucs)
+
+
+@pytest.mark.parametrize("small_fold", range(FOLD_COUNT))
+def test_fold_without_the_rows_of_a_burst_is_not_skipped(small_fold):
+    """Equal rows share a fold, so true folds can differ in size."""
+    class_rows = draw_classes(small_fold, risky_share=0.3, row_count=100_000)
+    fraud = class_rows[0]
+    burst = fraud[:100].copy()
+    burst[:, 0] = fraud[0, 0]  # One merchant.
+    burst = burst[compute_folds(burst) != small_fold]
+    fraud[::2] = np.resize(burst, fraud[::2].shape)
+    columns = run_rounds(class_rows, FOLD_COUNT, noise_factor=1)[-1].growth.increment.columns
+    bins, fold_bins = columns[0].get_bins(), np.frombuffer(columns[0].fold_bins, np.uint8)
+    # A skipped fold's rows get their bins from the same two tables as new rows.
+    assert (fold_bins.reshape(FOLD_COUNT, -1)[small_fold] != bins).any()
