@@ -87,7 +87,7 @@ Only the newest ancestor's note is required. Requiring all would stop a member w
 | Noise of 2 rows on each bin | Rejected: an AUC error of 0.005 with 30,000 fraud rows |
 | Each row enters one evaluation | Rejected without a run. It forbids `--by` after a plain evaluation |
 | Sums: disjoint sets of atoms that span the new sum | Chosen. It isolated no member and under 32 rows in none of 1,500 random sequences |
-| Fail an evaluation in which only one member has rows | Built and removed, because a bank that is first with its new day could not be evaluated. [Later restored](../bugs/evaluation/one-member-alone.md) |
+| Fail an evaluation in which only one member has rows | Built and removed, because a bank that is first with its new day could not be evaluated. [A second attempt](../bugs/evaluation/one-member-alone.md) was removed for the same reason |
 | Segments: compare three remainders with each earlier evaluation | 7 of 150 random sequences isolated under 32 rows. So did 5 of 60 under the like rule for amounts |
 | **Segments and amounts: compare all unions of parts** | Chosen. 3 of 2,000 sequences of segments still did, and none of 600 of amounts |
 

@@ -63,19 +63,9 @@ class EvaluationWorkload(SystemWorkload):
     def _is_expected_failure(self, job: Job) -> bool:
         """A result must be refused if only one member's rows differ from an earlier result's.
 
-        That is expected if the earlier result lacks the member, or it lacks one job's task. So
-        is the refusal of a class that at most one honest member has. The last member is hostile.
+        That is expected if the earlier result lacks the member, or it lacks one job's task.
         """
         answers = {key[:2] for key in self._updates}
-        for class_index, class_name in enumerate(CLASS_NAMES):
-            names = [
-                item.name
-                for index, item in enumerate(self._consortium.enrollments[:-1])
-                if (job.job_id, index) in answers and (item.row_ceilings or (1, 1))[class_index]
-            ]
-            name = names[0] if names else self._consortium.enrollments[-1].name
-            if len(names) <= 1 and job.reason.startswith(f"only {name} has {class_name} rows"):
-                return True
         records = (decode_record(entry.data) for entry in self._cluster.checker.committed)
         ceilings = {item.name: item.row_ceilings for item in self._consortium.enrollments}
         return any(

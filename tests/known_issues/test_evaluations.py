@@ -20,6 +20,11 @@ def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
+@expect_failure("a member that alone has rows is evaluated alone")
+def test_result_of_one_member_is_not_opened():
+    assert find_isolation([], {"a": (50, 500), "b": (0, 0), "c": (0, 0)}, MIN_ROWS)
+
+
 @expect_failure("one row of a second member counts as hiding the first")
 def test_difference_that_is_nearly_one_members_is_not_opened():
     earlier = dict.fromkeys("abc", (50, 500))

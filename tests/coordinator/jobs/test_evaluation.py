@@ -152,13 +152,6 @@ def test_difference_of_one_member_is_not_opened(cluster, first_day):
         evaluate(cluster.client)
 
 
-def test_result_of_one_member_is_not_opened(cluster, first_day):
-    for source in list(cluster.new_days)[1:-1]:
-        (source / "day_1.parquet").unlink()
-    with pytest.raises(JobError, match="only bank_0 has fraud rows that did not train version 1"):
-        evaluate(cluster.client, 1)
-
-
 def test_one_exchanged_row_is_not_opened(cluster, first_day):
     evaluate(cluster.client)
     source, tables = next(iter(cluster.new_days.items()))

@@ -1,4 +1,3 @@
-from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -32,20 +31,6 @@ def test_refinement_that_lacks_members_does_not_replace_the_previous_count(statu
     others = [*members[:2], *(MemberCounts(name, status) for name in "cd")]
     with pytest.raises(TrainingError, match="c did not count its rows again"):
         EvaluationLeader._require_earlier_members(leader, others)
-
-
-@pytest.mark.parametrize(
-    ("ceilings", "is_refused"), [((0, 9), False), ((1, 9), True), (None, True)]
-)
-def test_only_holder_of_a_class_is_evaluated_if_no_other_may_have_it(ceilings, is_refused):
-    plan = SimpleNamespace(row_ceilings=[(99, 99), ceilings])
-    leader = SimpleNamespace(
-        _job=SimpleNamespace(plan=plan, members={"a": 0, "b": 1}),
-        _layout=SimpleNamespace(settings=SimpleNamespace(version=1)),
-    )
-    members = [MemberCounts("a", "counted", (50, 50)), MemberCounts("b", "counted", (0, 9))]
-    with pytest.raises(TrainingError, match="only a has fraud") if is_refused else nullcontext():
-        EvaluationLeader._require_two_holders(leader, members)
 
 
 def test_history_has_the_evaluations_of_other_versions_with_equal_weights():

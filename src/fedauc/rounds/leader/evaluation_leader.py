@@ -371,7 +371,6 @@ class EvaluationLeader(EpochLeader):
         if totals.max() > MAX_TOTAL_ROWS:
             raise TrainingError(f"an evaluation counts at most {MAX_TOTAL_ROWS:,} rows of a class")
         if totals.min() >= min_count:
-            self._require_two_holders(members)
             return
         positive, negative = totals if declared is None else declared
         reason = (
@@ -385,18 +384,6 @@ class EvaluationLeader(EpochLeader):
                 names = join_names([member.name for member in others])
                 reason += f"; {status}: {names} ({others[0].name}: {others[0].detail})"
         raise TrainingError(reason)
-
-    def _require_two_holders(self, members: list[MemberCounts]) -> None:
-        """If no other member may have rows of a class, waiting could not hide its holder."""
-        ceilings = [self._job.plan.row_ceilings[index] for index in self._job.members.values()]
-        for index, class_name in enumerate(CLASS_NAMES):
-            names = [member.name for member in members if member.row_counts[index]]
-            if len(names) == 1 and sum(pair is None or pair[index] > 0 for pair in ceilings) > 1:
-                raise TrainingError(
-                    f"only {names[0]} has {class_name} rows that did not train version "
-                    f"{self._layout.settings.version}, so the result would reveal its figures; "
-                    "evaluate again once more members have new rows"
-                )
 
     def _require_difference(self, members: list[MemberCounts]) -> None:
         min_count = self._job.plan.settings.min_sum_rows
