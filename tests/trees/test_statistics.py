@@ -126,8 +126,19 @@ def test_burst_that_the_step_rows_lack_weakens_no_other_rate(burst_row_count):
     assert np.mean(fold_bins[:, :400] > np.quantile(rate_column.get_bins()[400:], 0.9)) > 0.85
 
 
-@pytest.mark.parametrize("attack_row_count", [35, 150])
+@pytest.mark.parametrize("attack_row_count", [35, 150, 600])
 def test_attack_at_a_safe_merchant_that_only_the_step_rows_have_removes_no_column(attack_row_count):
     fraud, legitimate = draw_classes(0, np.arange(1, 100))
     fraud[:attack_row_count, 1] = legitimate[::50, 1] = 0
+    assert len(create_counted_columns([fraud, legitimate])) == 3
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_attack_that_only_the_step_rows_have_keeps_rates_that_are_not_extreme(seed):
+    """Half of 200 merchants have three times the others' fraud. The attack has 8% of the fraud."""
+    fraud, legitimate = draw_classes(seed)
+    generator, odds = np.random.default_rng(seed), np.repeat([3, 1], 100)
+    for rows, shares in (fraud, odds / odds.sum()), (legitimate, None):
+        rows[:, 1] = (1 + generator.choice(200, len(rows), p=shares)) * LOOKUP_INPUT_UNIT
+    fraud[: STEP_ROW_COUNT * 8 // 100, 1] = legitimate[::25, 1] = 0
     assert len(create_counted_columns([fraud, legitimate])) == 3

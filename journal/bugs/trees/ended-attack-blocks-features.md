@@ -27,3 +27,23 @@ It is fixed for attacks that the missing members could not hold.
 - **Left:** the second row, whose attack is about twice the absent member's share. A smaller one gives the same sums and step rows as an absent member that holds it, so no test can separate those two.
 - **Tests:** `test_attack_that_only_the_table_has_blocks_no_feature` now asserts that no column is blocked. It compared the rule counts with and without the member, which a block in both jobs satisfied.
   `test_attack_at_a_safe_merchant_that_only_the_step_rows_have_removes_no_column` covers the counts. The remainder is `test_attack_of_an_absent_members_size_blocks_no_feature`, an expected failure.
+
+## Larger attacks, and weaker rates
+
+The same tester varied the attack after that fix. The counts still lost the feature in two cases, with all members present:
+
+- **The attack exceeded the fraud that the rates reveal.** Missing fraud now counts only if it is under three times those values' share of the legitimate rows, as in the histograms.
+- **No rate was extreme,** so the rates seemed to reveal nothing. The gain now counts every rate above 0.
+
+| Test AUC of single runs in process | Before | Now |
+|---|---|---|
+| The tester's table (.910); an attack with 30% of the fraud at one merchant, or at 50 | .812; .811 | .908; .908 |
+| The first of those, with a member of 10% absent | .811 | .903 |
+| Lognormal risks (.673); an attack with 4% | .640 | .673 |
+| The same with 7%; with 10% | Not run | **.664; .637** |
+
+Without the three members of `card_window-900k` that hold half of its fraud, the same one feature is still removed. Its ratio is 1.2, and its gain .027 against .39 of missing fraud.
+
+- **Left:** the last row. The attack's rows lower the step rows' mean rate, so weak rates fail the test of significance.
+  Leaving values with very low rates out of that test was not tried, because it would drop the rates of a feature whose only signal is its safe values.
+- **Tests:** `test_attack_that_only_the_step_rows_have_keeps_rates_that_are_not_extreme`, and an attack of 600 rows in the earlier test. The remainder is `test_large_attack_keeps_weak_fraud_rates`, an expected failure.
