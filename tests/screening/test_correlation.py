@@ -13,7 +13,6 @@ from fedauc.screening.histograms import INHERITED_KEY, screen_histograms
 from fedauc.screening.interface import CELLS, LEAVES, MASS_INDEX, SUPPORT
 from fedauc.screening.messages import UPDATE_DTYPE, ScreeningRequest, StepSummary
 from fedauc.screening.pattern_allowance import ALLOWANCE_KEY
-from fedauc.screening.pattern_allowance import ROUND_COUNT as EXEMPT_ROUND_COUNT
 
 MEMBER_COUNT, HOSTILE_COUNT, ROUND_COUNT = 100, 6, 60
 VECTOR_COUNT = MASS_INDEX + 1
@@ -117,25 +116,22 @@ def test_large_set_loses_its_weight_although_the_step_rows_error_hides_it(draw_o
     assert multipliers[:, HOSTILE_COUNT:].mean() > 0.98
 
 
-def create_pattern_offsets(round_count):
-    """Member 0 differs in the leaves and in the support for `round_count` rounds."""
+def screen_pattern(seed, strength, round_count):
+    """Return the multipliers of member 0, which differs in the leaves and supports their values."""
 
     def draw_offsets(generator, round_index):
         offsets = np.zeros((HOSTILE_COUNT, VECTOR_COUNT))
-        offsets[0, LEAVES], offsets[0, SUPPORT] = 1.5 * generator.choice([-1, 1], 4), 7
-        return offsets * (round_index < round_count)
+        offsets[0, LEAVES], offsets[0, SUPPORT] = generator.choice([-1, 1], 4), 4
+        return offsets * strength * (round_index < round_count)
 
-    return draw_offsets
+    return screen_rounds(seed, draw_offsets, slice(MASS_INDEX), hostile_share=0.5)[0][:, 0]
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_member_whose_offset_supports_the_proposed_values_is_exempt_for_a_limited_time(seed):
-    brief, lasting = (
-        screen_rounds(seed, create_pattern_offsets(count), slice(MASS_INDEX), 0.5)[0][:, 0]
-        for count in (EXEMPT_ROUND_COUNT - 2, ROUND_COUNT)
-    )
-    assert brief[: EXEMPT_ROUND_COUNT + 4].min() == 1
-    assert lasting[2 * EXEMPT_ROUND_COUNT :].mean() < 0.35
+def test_member_whose_offset_supports_the_proposed_values_is_exempt_within_a_budget(seed):
+    assert screen_pattern(seed, 1, round_count=12)[:20].min() == 1
+    assert screen_pattern(seed, 1, ROUND_COUNT)[32:].mean() < 0.35
+    assert screen_pattern(seed, 3, ROUND_COUNT)[6:].mean() < 0.35
 
 
 def draw_single_offsets(generator, round_index):

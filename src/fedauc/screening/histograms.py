@@ -30,7 +30,7 @@ from fedauc.screening.interface import CELLS, MULTIPLIER_DENOMINATOR, SUPPORT
 from fedauc.screening.messages import UPDATE_DTYPE, ScreeningReply, ScreeningRequest
 from fedauc.screening.noise import NoiseScreen
 from fedauc.screening.norm import NormScreen
-from fedauc.screening.pattern_allowance import ALLOWANCE_KEY, LIMIT_FACTORS, select_exempt_update
+from fedauc.screening.pattern_allowance import ALLOWANCE_KEY, select_exempt_update
 from fedauc.screening.vectors import TINY
 
 # Of the 16ths of each member's weight that the network stage removed, among the penalties.
@@ -76,7 +76,7 @@ def screen_histograms(request: ScreeningRequest, products: Vector) -> ScreeningR
         is_exempt = select_exempt_update(states[ALLOWANCE_KEY], inputs, multipliers)
     if NormScreen.name in states:
         ratios = _compute_ratios(terms, True)
-        ratios[is_exempt] /= LIMIT_FACTORS
+        ratios[is_exempt, -1] = 0
         excesses = _spend_credits(states[NormScreen.name], ratios.max(axis=1))
         multipliers /= excesses.clip(1) * (excesses / MAX_CLIPPED_EXCESS).clip(1)
         floors[LEAST_MULTIPLIER * excesses > 1] = 0  # Even the least multiplier would exceed it.

@@ -1,6 +1,7 @@
 """Lets the rules learn one member's fraud pattern that the step rows lack.
 
-Invariant: at most one update is exempt in a round, and all members share `ROUND_COUNT` such rounds.
+Invariant: at most one update is exempt in a round, and the squares of all exempt effects add up to
+at most `BUDGET` in a job. A hostile member can pose as a holder, so that total bounds its gain.
 
 While the rules find such a pattern, its holder differs from the step rows as much as an attacker
 does. A lower weight would make that last, because the next rules undo the earlier ones. Unlike
@@ -15,25 +16,26 @@ from fedauc.screening.cohort import Vector
 from fedauc.screening.correlation import CorrelationInputs, compute_contributions
 from fedauc.screening.interface import LEAVES, SUPPORT
 
-ALLOWANCE_KEY = "pattern_rounds"  # Of each member's count of exempt rounds, among the penalties.
-ROUND_COUNT = 16
-SUPPORT_RANGE = 1.5, 20.0  # Of an exempt update, in standard errors of the step rows.
-MIN_SUPPORT_RATIO = 2.0  # To the update's products with the random vectors on the leaves.
-LIMIT_FACTORS = 1.0, 2.0, np.inf  # Of its limits on the cells, the leaves and the support.
+ALLOWANCE_KEY = "pattern_costs"  # Of each member's part of `BUDGET`, among the penalties.
+# Effects are in standard errors of the step rows. A round costs the square of the effect on the
+# leaves, plus that of the support over `SUPPORT_UNIT`.
+BUDGET, COST_UNIT, SUPPORT_UNIT = 18.0, 1 / 8, 5.0
+MIN_SUPPORT, MIN_SUPPORT_RATIO = 1.5, 2.0  # The second is to the effect on the leaves.
 
 
 def select_exempt_update(
-    round_counts: NDArray[np.uint8], inputs: CorrelationInputs, multipliers: Vector
+    spent_units: NDArray[np.uint8], inputs: CorrelationInputs, multipliers: Vector
 ) -> NDArray[np.bool_]:
-    """Mark the update with the most support, if it can hold a pattern. Count it in place."""
+    """Mark the update with the most support, if it can hold a pattern. Add its cost in place."""
     is_exempt = np.zeros(len(multipliers), np.bool_)
-    if round_counts.sum() < ROUND_COUNT and (
-        measured := compute_contributions(inputs, multipliers)
-    ):
-        values = measured.values / inputs.step.support_error
-        index = int((multipliers * values[:, SUPPORT.start]).argmax())
-        min_support = MIN_SUPPORT_RATIO * np.square(values[index, LEAVES]).mean() ** 0.5
-        support = values[index, SUPPORT.start]
-        is_exempt[index] = max(min_support, SUPPORT_RANGE[0]) < support < SUPPORT_RANGE[1]
-    round_counts += is_exempt
+    if not (measured := compute_contributions(inputs, multipliers)):
+        return is_exempt
+    values = measured.values / inputs.step.support_error
+    index = int((multipliers * values[:, SUPPORT.start]).argmax())
+    support, leaf_square = values[index, SUPPORT.start], np.square(values[index, LEAVES]).mean()
+    cost_units = np.ceil((leaf_square + (support / SUPPORT_UNIT) ** 2) / COST_UNIT)
+    has_support = support > max(MIN_SUPPORT, MIN_SUPPORT_RATIO * leaf_square**0.5)
+    if has_support and COST_UNIT * (spent_units.sum() + cost_units) <= BUDGET:
+        is_exempt[index] = True
+        spent_units[index] += int(cost_units)
     return is_exempt
