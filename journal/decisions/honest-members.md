@@ -102,3 +102,12 @@ class, or fewer than 32 rows of one, shares no such scores.
 
 **Not solved.** Under the tail loss, a new pattern that overlaps 1 to 2% of the legitimate rows, and that the reference
 lacks entirely, biases the sum by 12 to 36 standard errors, as `input_injection` does. Its holders fall to 1/16.
+
+## Naming colluders whose joint effect is small (not adopted)
+
+Three excluded members with one direction stay unnamed if that direction would not bias the sum. A rule that names any two such members passes `test_colluding_members_with_four_rows_are_named`, and
+named nobody in 26 honest rounds of `instant_scams`. But the products of that test are also those of one unusual honest member and two that copy it. Honest small members reach 150 times the typical norm,
+so one attacker could then have any of them named. Such colluders have no weight already.
+
+The other unnamed attackers lack evidence too. A member with 33 fraud rows sends the same rows in every round, so further rounds add no significance to its reversed labels. With two replicas, a reversed
+gradient of 32 rows is visible only in a smaller group than [privacy allows](../bugs/masking/masked-sum-limits.md).

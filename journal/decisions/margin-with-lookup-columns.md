@@ -111,5 +111,14 @@ Attacks below the limit, with the bound and the vector: `padded_lookup_injection
 **Result.** The margin of the recall is 40% again for every reference. The padded attack keeps 0.36 of its weight in `tests/screening/test_lookups.py`, whose limit is 0.5 again.
 That test now also has `lookup_reversal@4`, which kept 0.63, and the test of the bound has a small reference too.
 
+These are whole jobs with boosting on that table, with 250 reference fraud rows and the seeds 6301 to 6305, which tuned nothing. None named an honest member.
+
+| A small set's attack | Loss of AUC: median (worst) | Worst share of the recall lost |
+|---|---|---|
+| `padded_lookup_injection` with `false_split` | .0009 (.0018) | 8% |
+| `recall_suppression` with `padding@0.2` and `leaf_spike@2` | .0057 (.0095) | 12% |
+
+The second misses the goal of .005. An earlier build lost .025 and 19% to the first attack on seed 5302, because its boosting stage stopped after 21 rounds without a gain. That seed was not repeated with boosting.
+
 **Cost.** A compromised merchant that a small reference lacks gets less weight. On `bank_pilot` with 250 reference fraud rows, three honest networks changed by -.0011, +.0007 and -.0007 AUC,
 and by -.021, -.009 and -.001 recall.

@@ -58,7 +58,15 @@ The screener's inputs were recorded for two jobs, and each lowered member's stat
 | `card_window-900k`, `input_injection@1` of a small set, seed 80401, 20 rounds | .90; 3/16 | .97; 1 |
 | `instant_scams`, all honest, seed 2, 8 rounds | .85; 3/16 | .99; 1 |
 
-Both seeds tuned the changes, which were measured only together.
+Both seeds tuned the changes, which were measured only together. The next table has networks of the seeds 6301 to 6305, which tuned nothing. It includes the
+[changes to lookup weights](../../decisions/margin-with-lookup-columns.md#the-padded-attack-with-a-small-reference). No job named an honest member.
+
+| | Before | After |
+|---|---|---|
+| `bank_pilot`, all honest: mean AUC; the lowest member's mean weight | .9257; .87 | .9260; .93 |
+| A table of 400 rules, all honest | .8250; .99 | .8243; .98 |
+| Its loss to a small set's `shared_noise@0.12`: median (worst) | .0038 (.0053) | .0028 (.0061) |
+| To a large set's, against all honest | .0103 (.0126) | .0102 (.0120) |
 
 | Failed attempt | Result |
 |---|---|

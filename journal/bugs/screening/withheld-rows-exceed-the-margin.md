@@ -10,7 +10,8 @@ and the job has at most the reference's rows of them. A perfect screen gives the
 | 250 | .025 | .073 | .086 |
 | 1,000, two live replicas | .017 | .031 | .046 |
 
-Against its absence, the attack costs .013 and .015. The second is beyond the two replicas' margin of .013, which was measured on other tables.
+Against its absence, the attack costs .013 and .015. The second is beyond the two replicas' margin of .013, which was measured on other tables. Before
+[two replicas credited drift](drift-with-two-replicas.md) and the changes made with that, the absence cost .045 and the attack .042.
 
 **Failed attempt: the step rows stand in for the removed weight.** They have the withheld patterns, but count only as one member's rows. Giving them the weight that screening removed helps on that table, and ruins others,
 because the model then overfits a few hundred rows.
