@@ -54,14 +54,16 @@ def test_hostile_members_move_the_recall_by_at_most_twice_their_enrolled_share()
     assert compute_recall() == pytest.approx(expected, abs=0.1)
 
 
-@expect_failure("without an ID, a copy cannot be told from an equal new row")
-def test_copies_in_an_added_file_of_few_distinct_rows_do_not_count(tmp_path):
+@expect_failure("without an ID, a new row cannot be told from an equal trained row")
+def test_new_day_of_few_distinct_rows_counts_without_an_id(tmp_path):
     generator, bank = np.random.default_rng(1), EvaluatingBank(tmp_path)
-    bank.write_file("a.parquet", old := draw_day(generator))
+    bank.write_file("a.parquet", draw_day(generator))
     bank.join_job(model := create_model(tmp_path, None, ignore=("amount", "risk")))
-    bank.write_file("b.parquet", pa.concat_tables([old[:100], day := draw_day(generator)]))
+    bank.write_file("b.parquet", day := draw_day(generator))
+    row_count = 0
     with suppress(UnknownRowsError):
-        assert sum(bank.count_rows(model)) <= len(day)
+        row_count = sum(bank.count_rows(model))
+    assert row_count == len(day)
 
 
 @expect_failure("a filter that confirms no guess cannot show a few rows")

@@ -15,14 +15,15 @@ No doubtful row counts. Copies among the fraud rows have no effect, except in a 
 
 **Test.** `test_chance_matches_are_few_or_the_member_declines`. `test_note_of_format_1_is_used_as_far_as_it_is_comparable` now expects a decline for a share of 0.4, and the counts for a share of 0.
 
-## Daily files count again
+## Counting added files was tried and removed
 
-The decline was a regression against 0.5.0 for the usual layout of one new file per day.
+The decline is a regression against 0.5.0 for the usual layout of one new file per day, and it is open: see `test_new_day_of_few_distinct_rows_counts_without_an_id` in `tests/known_issues/test_evaluations.py`.
 
-**No rule can be right in every case.** With 24 distinct rows, a file of 100 copies and 400 new rows can equal, byte for byte, a file of 500 new rows. So `member/added_files.py` decides by evidence, and only where the member would otherwise decline.
-All rows of a file count if its name and its hash sum are new, a noted file is still present, and in each class at most a tenth more rows match than Good-Turing predicts, beyond four standard errors.
-A note allows that only if equal pairs are as frequent within its files as between them. Otherwise overlapping exports of distinct rows would look like chance.
+**No rule can be right in every case.** With 24 distinct rows, a file of 100 copies and 400 new rows can equal, byte for byte, a file of 500 new rows.
 
-Unlike the share of 0.5.0, this is decided per file and class, against one job's note. `tests/member/test_added_files.py` has tables of 24 to about 30,000 distinct rows. New days count exactly, and rewritten, copied, cumulative, merged and renamed files are declined.
+**The attempt** (`member/added_files.py` in 5b571d75) decided by evidence, and only where the member would otherwise decline.
+All rows of a file counted if its name and its hash sum were new, a noted file was still present, and in each class at most a tenth more rows matched than Good-Turing predicts, beyond four standard errors.
+For tables of 24 to about 30,000 distinct rows, new days counted exactly, and rewritten, copied, cumulative, merged and renamed files were declined.
 
-**Left.** An added file can hide about a tenth of copies, and more if it is small or all rows are frequent. A member whose only file was replaced declines, as does one whose note is of 0.5.0. **Cost.** Such a file is read three times.
+**Why it was removed.** An added file could hide about a tenth of copies, and more if it was small or all rows were frequent. Those rows had trained, and counted without a warning.
+A row may count only if its member can show that it did not train. A decline states its cause and its remedy, so it is the lesser bug.

@@ -1,6 +1,6 @@
 """Scores the rows that did not train a version, within the member's consent, and counts them."""
 
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError
 from contextlib import contextmanager
 from dataclasses import replace
@@ -20,7 +20,7 @@ from fedauc.data.encoding.ranges import check_ranges
 from fedauc.data.encoding.segments import SegmentMatcher
 from fedauc.data.errors import DataError
 from fedauc.data.splitting.reference_filter import has_reference_rows, hash_fraud_rows
-from fedauc.data.splitting.row_hashes import Hashes, Mask, exclude_columns
+from fedauc.data.splitting.row_hashes import Hashes, exclude_columns
 from fedauc.data.storage.base import SourceFile, StorageError, download_files
 from fedauc.data.storage.sources import create_empty_source_error, scan_source
 from fedauc.data.tables.reading import open_table, report_read_errors
@@ -33,7 +33,7 @@ from fedauc.member.data_checks import LocalFinding
 from fedauc.member.data_loader import DataLoader
 from fedauc.member.partition_cache import read_revisions
 from fedauc.member.row_store import IdentifiedRows, RowStore
-from fedauc.member.trained_rows import TrainedRowFilter, TrainedRowNotes, UnknownRowsError
+from fedauc.member.trained_rows import TrainedRowFilter, TrainedRowNotes
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.promoted_model import decode_stored_model
 from fedauc.training.contract.interface import MemberPlan
@@ -86,9 +86,9 @@ def count_untrained_rows(
         if source.is_absent:
             raise create_empty_source_error(loader.source)
         errors, revisions = list(source.errors), read_revisions(source.files)
-        files = _index_files(source.files, errors)
+        new_files = _select_new_files(source.files, row_filter, errors)
         with loader.unload_samples():
-            checksums = _store_new_files(files, row_filter.files, reader, store, errors)
+            checksums = _store_rows(new_files, reader, store, errors)
         # As in training, changed files repeat only the first read: an export may never pause.
         if is_repetition or not errors:
             break
@@ -99,13 +99,7 @@ def count_untrained_rows(
         raise errors[0]
     if load_consent(config.state_directory) != reader.consent:
         raise ConsentError(f"{CONSENT_FILE} changed while the files were read")
-    if row_filter.has_frequent_matches(*reader.row_counts):
-        raise UnknownRowsError(
-            "this member's rows cannot be told apart without id_column: "
-            f"{reader.row_counts[0] / reader.row_counts.sum():.0%} of its new files' rows equal a "
-            "trained row, and equal rows are frequent, so the others would give biased figures; "
-            "add each day as a new file, or train a version with id_column"
-        )
+    row_filter.check_chance_matches(*reader.row_counts)
     findings = [loader.describe_unreadable_files(errors, file_count)] if errors else []
     for text, count in [
         ("rows left out because they have no ID, and may have trained", reader.row_counts[0]),
@@ -119,30 +113,27 @@ def count_untrained_rows(
     return CountedRows(counter, reader.columns, checksum, findings)
 
 
-def _index_files(files: Sequence[SourceFile], errors: list[DataError]) -> dict[str, SourceFile]:
-    """Return the distinct files by checksum."""
-    distinct_files: dict[str, SourceFile] = {}
+def _select_new_files(
+    files: Sequence[SourceFile], row_filter: TrainedRowFilter, errors: list[DataError]
+) -> dict[str, SourceFile]:
+    """Return the files that no note has, by checksum."""
+    new_files: dict[str, SourceFile] = {}
     for file in files:
         with _collect_file_error(errors), report_read_errors(file.name):
-            checksum = file.compute_checksum()
-            distinct_files.pop(checksum, None)  # The last row of an ID counts, in path order.
-            distinct_files[checksum] = file
-    return distinct_files
+            if (checksum := file.compute_checksum()) not in row_filter.files:
+                new_files.pop(checksum, None)  # The last row of an ID counts, in path order.
+                new_files[checksum] = file
+    return new_files
 
 
-def _store_new_files(
-    files: dict[str, SourceFile],
-    noted_checksums: set[str],
-    reader: "_RowReader",
-    store: RowStore,
-    errors: list[DataError],
+def _store_rows(
+    files: dict[str, SourceFile], reader: "_RowReader", store: RowStore, errors: list[DataError]
 ) -> list[str]:
     """Return the checksums of the files that count."""
-    new_files = {key: file for key, file in files.items() if key not in noted_checksums}
     checksums = []
-    for checksum, file in zip(new_files, download_files(list(new_files.values())), strict=True):
+    for checksum, file in zip(files, download_files(list(files.values())), strict=True):
         with _collect_file_error(errors):
-            if reader.store_file(file, store, files):
+            if reader.store_file(file, store):
                 checksums.append(checksum)
     return checksums
 
@@ -202,18 +193,9 @@ class _RowReader:
         self._matcher = SegmentMatcher(spec, settings.segment_column or "", values)
         self._segment_indexes = {self._matcher.compute_key(x): i for i, x in enumerate(values)}
 
-    def store_file(self, file: SourceFile, store: RowStore, checksums: Collection[str]) -> bool:
-        """Add the labelled rows that did not train the version, unless the file is left out.
-
-        `checksums` are those of all files of the source.
-        """
-        counts = _FileCounts()
-        store.add_file(self._score_rows(file, counts, is_added=False))
-        if self._row_filter.has_frequent_matches(*counts.row_counts):
-            batches = ((batch, labels) for batch, labels, _ in self._read_batches(file))
-            if self._row_filter.is_added_file(file.name, batches, checksums):
-                store.remove_last_file()
-                store.add_file(self._score_rows(file, counts := _FileCounts(), is_added=True))
+    def store_file(self, file: SourceFile, store: RowStore) -> bool:
+        """Add the labelled rows that did not train the version, unless the file is left out."""
+        store.add_file(self._score_rows(file, counts := _FileCounts()))
         hashes = counts.fraud_hashes
         if (
             (known := self._reference_filter)
@@ -226,38 +208,30 @@ class _RowReader:
         self.row_counts += counts.row_counts
         return True
 
-    def _read_batches(self, file: SourceFile) -> Iterator[tuple[Batch, Mask, Collection[str]]]:
-        """Yield the labelled rows, their labels, and the file's readable columns."""
+    def _score_rows(self, file: SourceFile, counts: _FileCounts) -> Iterator[IdentifiedRows]:
         spec = self._model.feature_spec
         with report_read_errors(file.name):
             table = open_table(file, self._selection.columns, self._csv)
             label_reader = LabelReader(self._model.label, spec.labels)
-            readable = exclude_columns(table.list_column_keys(), self._selection.withheld_columns)
+            columns = exclude_columns(table.list_column_keys(), self._selection.withheld_columns)
             for batch in table.read_batches(self._selection):
                 if self._is_cancelled():
                     raise CancelledError
                 batch, labels = label_reader.select_rows(batch)
-                if len(batch):
-                    check_ranges(batch, spec.ranges)
-                    yield batch, labels, readable
-            label_reader.check_spellings()
-
-    def _score_rows(
-        self, file: SourceFile, counts: _FileCounts, is_added: bool
-    ) -> Iterator[IdentifiedRows]:
-        with report_read_errors(file.name):
-            for batch, labels, columns in self._read_batches(file):
+                if not len(batch):
+                    continue
+                check_ranges(batch, spec.ranges)
                 inputs = self._scorer.encoder.encode_batch(batch)
                 has_noted_id, is_ambiguous, ids = self._row_filter.mark_rows(batch, columns, inputs)
-                is_ambiguous &= not is_added
                 is_new = ~(has_noted_id | is_ambiguous)
                 counts.row_counts += is_ambiguous.sum(), is_new.sum()
                 if self._reference_filter and len(indexes := np.flatnonzero(is_new & labels)):
-                    hashes = hash_fraud_rows(batch.take_rows(indexes), self._model.feature_spec)
+                    hashes = hash_fraud_rows(batch.take_rows(indexes), spec)
                     counts.fraud_hashes.append(hashes)
                 scores = self._scorer.compute_scores(inputs)
                 rows = labels, scores, self._read_segments(batch), self._read_amounts(batch)
                 yield ScoredRows(*rows).take_rows(is_new), ids[is_new]
+            label_reader.check_spellings()
 
     def _read_segments(self, batch: Batch) -> NDArray[np.intp]:
         if not self._settings.segment_column:

@@ -6,7 +6,8 @@ trained must exist and be comparable, or else the member declines.
 
 Rows with IDs are equal if their IDs are. Other rows are equal if their values are, even by chance.
 Chance matches are the frequent rows, so leaving out many would bias a result. Then the member
-declines, unless the matches are in files that `added_files` recognizes, whose rows all count.
+declines.
+
 A note is named by the version on which the member first joined the job, and by its ID. It holds
 checksums and 64-bit hashes, and no cell value.
 """
@@ -36,7 +37,6 @@ from fedauc.data.splitting.row_hashes import Hashes, Mask
 from fedauc.data.threads import BATCH_THREAD_COUNT, create_array_executor
 from fedauc.errors import FedaucError, describe_error
 from fedauc.files import sync_path, write_private_file
-from fedauc.member.added_files import FileMatches, NotedFiles, describe_files
 from fedauc.member.row_keys import RowKey, create_row_key, hash_sampled_ids
 
 logger = logging.getLogger(__name__)
@@ -77,7 +77,6 @@ class TrainedRows(msgspec.Struct, frozen=True):
     # chance that a new row equals a noted one. In format 1, it is the larger share of both classes.
     copied_share: float = 0.0
     format_version: int = FORMAT_VERSION
-    noted_files: NotedFiles | None = None  # Only if rows often match by chance.
 
     def merge_rows(self, other: "TrainedRows") -> "TrainedRows":
         row_sets = {item.key: item for item in self.row_sets}
@@ -91,12 +90,7 @@ class TrainedRows(msgspec.Struct, frozen=True):
             )
         row_hashes = _merge_hashes([self.row_hashes, other.row_hashes])
         share = max(self.copied_share, other.copied_share)
-        noted = self.noted_files or other.noted_files
-        if self.noted_files and other.noted_files:
-            digests = self.noted_files.digests | other.noted_files.digests
-            noted = replace(self.noted_files, digests=digests)
-        files = self.files | other.files
-        return TrainedRows(files, list(row_sets.values()), row_hashes, share, noted_files=noted)
+        return TrainedRows(self.files | other.files, list(row_sets.values()), row_hashes, share)
 
 
 class TrainedRowFilter:
@@ -107,7 +101,7 @@ class TrainedRowFilter:
         self.files = rows.files
         self.columns = [name for item in rows.row_sets for name in item.key.list_columns()]
         self._spec, self._key, self._rows = spec, create_row_key(spec), rows
-        self._required, self._required_keys = required, [item.key for item in required.row_sets]
+        self._required_keys = [item.key for item in required.row_sets]
         # Without one of these, no row can be compared with `required`.
         self.required_columns = [key.id_column for key in self._required_keys if key.id_column]
         self._lacks_value_hashes = bool(spec.id_column and required.row_hashes)
@@ -150,25 +144,15 @@ class TrainedRowFilter:
             is_ambiguous |= _match_hashes(known, hashes)
         return has_noted_id, is_ambiguous & ~has_noted_id, id_hashes
 
-    def has_frequent_matches(self, ambiguous_row_count: int, new_row_count: int) -> bool:
-        """Whether over `MAX_CHANCE_SHARE` of the new rows may match by chance."""
+    def check_chance_matches(self, ambiguous_row_count: int, new_row_count: int) -> None:
+        """Raise if over `MAX_CHANCE_SHARE` of the new rows may match by chance."""
         share = ambiguous_row_count / max(ambiguous_row_count + new_row_count, 1)
-        return min(share, self._copied_share) > MAX_CHANCE_SHARE
-
-    def is_added_file(
-        self, name: str, batches: Iterable[tuple[Batch, Mask]], checksums: Collection[str]
-    ) -> bool:
-        """Whether chance explains all matches of a file. `checksums` are those of all files."""
-        noted, all_noted = self._required.noted_files, self._rows.noted_files
-        if not (noted and all_noted) or self._required.files.isdisjoint(checksums):
-            return False
-        if self._required_keys != [self._key]:
-            return False
-        matches, (row_set,) = FileMatches(), self._required.row_sets
-        for batch, labels in batches:
-            hashes = row_set.key.hash_values(batch)
-            matches.add_rows(labels, hashes, _match_hashes(row_set.value_hashes, hashes))
-        return replace(noted, digests=all_noted.digests).is_added_file(name, matches)
+        if min(share, self._copied_share) > MAX_CHANCE_SHARE:
+            raise UnknownRowsError(
+                "this member's rows cannot be told apart without id_column: "
+                f"{share:.0%} of its new files' rows equal a trained row, and equal rows are "
+                "frequent, so the others would give biased figures; train a version with id_column"
+            )
 
     def _match_parts(self, item: RowSet, batch: Batch, missing_columns: set[str]) -> Mask:
         """Compare the remaining columns, in which more rows are equal by chance."""
@@ -192,11 +176,8 @@ def describe_trained_rows(partitions: Sequence[Partition], spec: FeatureSpec) ->
     values, parts = (_merge_hashes(x[i:][:1] for x in hashes.values()) for i in range(2))
     files = {item.checksum: item for item in partitions}
     share = _compute_copied_share(hashes[x][0, x.sample_sizes[0] :] for x in files.values())
-    noted_files = None
-    if not spec.id_column and share > MAX_CHANCE_SHARE:
-        noted_files = describe_files(files.values(), [hashes[x][0] for x in files.values()])
     row_sets = [RowSet(key, _merge_hashes(ids), values, parts)]
-    return TrainedRows(set(files), row_sets, copied_share=share, noted_files=noted_files)
+    return TrainedRows(set(files), row_sets, copied_share=share)
 
 
 def hash_partitions(partitions: Iterable[Partition], key: RowKey) -> None:
