@@ -1,9 +1,10 @@
-# A truncated listing without a continuation token never ended
+# A truncated listing without a continuation token never ends
 
 - **Found by** an independent model tester, with a proxy.
 - **Symptom.** Arrow requested the first page forever. obstore, which listed the archive, took the page for the whole listing.
 - **Cause.** Neither library checks the token, and neither can be stopped or shows the flag.
-- **Fix.** `storage/s3_listing.py` lists sources and the archive with the standard library. A truncated page without a new token is an error.
+- **Open.** A real attempt was landed and removed again (f9511125). It listed sources and the archive with the standard library, and refused a truncated page without a new token.
+  That worked against SeaweedFS, and reproduced the signature of Amazon's documented example.
+- **Why it was removed.** It put the project's own request signing in front of every real store, and no test reaches Amazon S3 or another vendor. The bug needs a store that violates the specification.
 - **Rejected.** A timeout cannot stop Arrow's thread. A process per listing would cost an import every 10 s. obstore [hangs after a fork](s3-clients-disagree.md).
-- **Test.** `tests/data/storage/test_invalid_stores.py`. `test_s3_clients.py` checks its proxy, authority and retries, and one test has the signature of Amazon's documented example.
-- **Cost.** The project signs one kind of request itself, and each page opens a connection. Only SeaweedFS was tested. A listing's error now has the store's code, such as `SignatureDoesNotMatch`.
+- **Test.** `tests/known_issues/test_object_stores.py`.

@@ -16,4 +16,8 @@
 
 Evaluations and the data checks still took all such objects for one file. An ETag is now the checksum only if one of the listing's first eight objects has another one, or if it is the content's MD5.
 That takes one or two more HEAD requests per listing that needs a checksum. Verifying every ETag was rejected, because a bucket with SSE-KMS would then be downloaded for each evaluation.
-A source of one object is downloaded for its checksum, unless its ETag is that of a multipart upload, which nothing can verify. The test is `test_different_objects_with_one_etag_have_different_checksums`.
+The test is `test_different_objects_with_one_etag_have_different_checksums`.
+
+**A source of one object keeps its ETag.** The first fix verified that too, and took a checksum of the content if the ETag was no MD5. An independent model tester found that this holds for every object with SSE-KMS.
+Its checksum became the ETag once a second object was added, so the notes no longer had the trained file, and an evaluation counted its unsampled rows. The object was also read twice for each checksum.
+The test is `test_encrypted_object_keeps_its_checksum_when_another_is_added`. A replaced only object under a constant ETag is an expected failure again, in `tests/known_issues/test_object_stores.py`. Its member counts no rows, and says so.

@@ -14,13 +14,11 @@ import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
-from functools import partial
 from pathlib import Path
 from typing import Any, Protocol
 from urllib.parse import unquote, urlsplit
 
 from fedauc.data.storage import s3_settings
-from fedauc.data.storage.s3_listing import list_objects
 from fedauc.errors import FedaucError
 from fedauc.files import sync_path
 
@@ -246,9 +244,7 @@ class _S3Backend:
                 },
             },
         }
-        self._store = S3Store(bucket, prefix=(prefix := unquote(key).strip("/")) or None, **options)
-        directory = f"{prefix}/{ENTRY_DIRECTORY}/".lstrip("/")
-        self._list_entries = partial(list_objects, settings, bucket, directory)
+        self._store = S3Store(bucket, prefix=unquote(key).strip("/") or None, **options)
 
     def create_layout(self) -> None:
         """A prefix needs no creation."""
@@ -280,4 +276,5 @@ class _S3Backend:
         return self._store.head(name)
 
     def list_entry_names(self) -> list[str]:
-        return [item.key.rpartition("/")[2] for item in self._list_entries()]
+        batches = self._store.list(ENTRY_DIRECTORY)
+        return [item["path"].rpartition("/")[2] for batch in batches for item in batch]

@@ -445,9 +445,7 @@ def test_listing_has_all_pages_or_fails(directory, proxy):
 def test_missing_or_wrong_credentials_are_an_error(directory, monkeypatch, secret):
     directory.write_day(1, create_rows(1))
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", secret)
-    with pytest.raises(
-        StorageError, match="SignatureDoesNotMatch" if secret else "ACCESS_KEY is not set"
-    ):
+    with pytest.raises(StorageError, match="SIGNATURE" if secret else "ACCESS_KEY is not set"):
         scan_source(directory.source)
 
 

@@ -13,7 +13,6 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from functools import lru_cache, partial
-from http import HTTPStatus
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
@@ -33,7 +32,6 @@ from fedauc.data.storage.base import (
     Store,
     Tree,
 )
-from fedauc.data.storage.s3_listing import ListingError, list_objects
 from fedauc.data.storage.s3_settings import S3Settings, remove_credentials
 
 # Arrow retries some of these failures, but only for 0.15 s. Its errors have no status code.
@@ -41,7 +39,7 @@ _TRANSIENT_FAILURE = re.compile(
     r"AWS Error (SLOW_DOWN|THROTTLING|NETWORK_CONNECTION|INTERNAL_FAILURE|SERVICE_UNAVAILABLE"
     r"|REQUEST_TIMEOUT|UNKNOWN \(HTTP status (408|429|5\d\d)\))"
 )
-_ARROW_RETRY_COUNT = 2  # For each request. `send_requests` repeats a whole upload.
+_ARROW_RETRY_COUNT = 2  # For each request. `send_requests` repeats a whole listing or upload.
 _MIN_DIGEST_CHARACTER_COUNT = 6  # An MD5 has fewer distinct ones with a probability of 3e-13.
 _SAMPLED_ETAG_COUNT = 8
 _EMPTY_MD5 = hashlib.md5(usedforsecurity=False).hexdigest()
@@ -67,11 +65,13 @@ class S3Store(Store):
         return bool(info.type != fs.FileType.NotFound)
 
     def list_metadata_names(self, directory: Path, source: Path) -> list[str] | None:
-        with self._read_settings() as settings:
+        selector = fs.FileSelector(self._format_key(directory), allow_not_found=True)
+
+        def list_names(client: fs.S3FileSystem) -> list[str] | None:
             try:
-                objects = list_objects(settings, self.bucket, _format_prefix(directory), False)
-            except ListingError as error:
-                if error.status != HTTPStatus.FORBIDDEN or "AccessDenied" not in str(error):
+                return [info.base_name for info in client.get_file_info(selector)] or None
+            except OSError as error:
+                if "ACCESS_DENIED" not in str(error):
                     raise
                 # A policy may allow only the source's prefix.
                 if not all("=" in name for name in source.relative_to(directory.parent).parts):
@@ -82,17 +82,25 @@ class S3Store(Store):
                 )
                 detail = f"{self.format_name(directory)}/: {remove_credentials(error)[:200]}"
                 raise StorageError(reason, f"s3://{self.bucket}", detail=detail) from None
-        names = (item.key.removeprefix(_format_prefix(directory)).strip("/") for item in objects)
-        return list(filter(None, names)) or None
+
+        return self.send_requests(list_names)
 
     def read_tree(self, root: Path) -> Tree:
-        with self._read_settings() as settings:
-            listed = list_objects(settings, self.bucket, _format_prefix(root))
-        objects = [(f"{self.bucket}/{x.key}", *x[1:]) for x in listed if not x.key.endswith("/")]
-        if not listed:
-            info = self.send_requests(lambda client: client.get_file_info(self._format_key(root)))
-            objects = [(info.path, info.size, info.mtime_ns)] if info.is_file else []
-        files = {_convert_to_path(item[0]): self._create_object(*item) for item in objects}
+        key = self._format_key(root)
+
+        def list_objects(client: fs.S3FileSystem) -> list[fs.FileInfo]:
+            try:
+                return list(client.get_file_info(fs.FileSelector(key, recursive=True)))
+            except FileNotFoundError:  # Also for status 404 on a later page.
+                if (info := client.get_file_info(key)).type == fs.FileType.Directory:
+                    raise OSError(f"the listing of {key!r} is incomplete") from None
+                return [info]
+
+        files = {
+            _convert_to_path(info.path): self._create_object(info.path, info.size, info.mtime_ns)
+            for info in self.send_requests(list_objects)
+            if info.is_file
+        }
         return ListedTree(root, files, partial(self.list_metadata_names, source=root))
 
     def create_file(self, path: Path, size: int, mtime_ns: int) -> SourceFile:
@@ -132,32 +140,13 @@ class S3Store(Store):
 
     def send_requests(self, send: Callable[[fs.S3FileSystem], Result]) -> Result:
         """Retry `send`, and convert each error but that of an absent object to `StorageError`."""
-        with self._read_settings() as settings:
+        settings = None
+        try:
+            settings = s3_settings.read_s3_settings(dict(self.url_options))
             return s3_settings.retry_request(
                 partial(send, _create_client(settings)),
                 lambda error: bool(_TRANSIENT_FAILURE.search(str(error))),
             )
-
-    def has_other_etag(self, etag: str) -> bool:
-        """Whether one of the first objects of this listing shows that `etag` is no constant."""
-        for key, known in list(self._sampled_etags.items()):
-            if known is None:
-                with suppress(OSError):
-                    item = S3Object(key, self, key, (0, 0, 0, 0))
-                    known = self._sampled_etags[key] = item.read_version().etag
-            if known not in (None, etag):
-                return True
-        return False
-
-    def has_one_object(self) -> bool:
-        return len(self._sampled_etags) == 1
-
-    @contextmanager
-    def _read_settings(self) -> Iterator[S3Settings]:
-        """Also convert the errors of the block."""
-        settings = None
-        try:
-            yield (settings := s3_settings.read_s3_settings(dict(self.url_options)))
         except FileNotFoundError:
             raise
         except (OSError, pa.ArrowException) as error:
@@ -166,6 +155,19 @@ class S3Store(Store):
                 detail += f"; the request went to the proxy {urlsplit(settings.proxy_url).hostname}"
             reason = "a request to the store failed"
             raise StorageError(reason, f"s3://{self.bucket}", detail=detail) from None
+
+    def has_constant_etag(self, etag: str) -> bool:
+        """Whether this listing has several objects, and its first ones all have `etag`."""
+        if len(self._sampled_etags) == 1:
+            return False  # Otherwise its checksum would change when a second object is added.
+        for key, known in list(self._sampled_etags.items()):
+            if known is None:
+                with suppress(OSError):
+                    item = S3Object(key, self, key, (0, 0, 0, 0))
+                    known = self._sampled_etags[key] = item.read_version().etag
+            if known not in (None, etag):
+                return False
+        return True
 
     def _create_object(self, key: str, size: int, mtime_ns: int) -> "S3Object":
         endpoint = dict(self.url_options).get("endpoint", "")
@@ -258,8 +260,7 @@ class S3Object(SourceFile):
 
     def _is_own_etag(self, etag: str) -> bool:
         """A store may give all objects one ETag that has the form of a digest."""
-        is_multipart = "-" in etag  # Its parts' sizes are unknown, so nothing can verify it.
-        if self.store.has_other_etag(etag) or (is_multipart and self.store.has_one_object()):
+        if not self.store.has_constant_etag(etag):
             return True
         digest = hashlib.md5(usedforsecurity=False)
         with self.open() as file:
@@ -323,10 +324,6 @@ def _create_client(settings: S3Settings) -> fs.S3FileSystem:
 def _read_magic(item: S3Object) -> bytes:
     """Each listing needs the format of the objects that have no suffix."""
     return SourceFile.read_magic(item)
-
-
-def _format_prefix(directory: Path) -> str:
-    return f"{directory}/".lstrip("/")
 
 
 def _convert_to_path(key: str) -> Path:

@@ -1,8 +1,7 @@
 """Every S3 client gets its endpoint, proxy, authority, credentials and retries from `S3Settings`.
 
-`s3_listing` lists objects, Arrow reads and writes tables, deltalake reads Delta logs, and obstore
-serves the archive. The last two also read the environment, so each option that selects a store or a
-route is set explicitly.
+Arrow reads and writes tables, deltalake reads Delta logs, and obstore serves the archive. The last
+two also read the environment, so each option that selects a store or a route is set explicitly.
 
 A URL appears in records and logs, so it may hold no credentials, and no error here repeats it. No
 library looks for other credentials, so `remove_credentials` knows all that an error can hold.
@@ -53,12 +52,9 @@ class S3Settings:
     proxy_url: str | None = field(repr=False)
     credentials: tuple[tuple[str, str], ...] = field(repr=False)
 
-    def resolve_endpoint(self) -> str:
-        return self.endpoint or _format_amazon_endpoint(self.region)
-
     def format_store_options(self) -> dict[str, str]:
         """Return the options of `object_store`, the library below obstore and deltalake."""
-        endpoint = self.resolve_endpoint()
+        endpoint = self.endpoint or _format_amazon_endpoint(self.region)
         return {
             "aws_endpoint": endpoint,
             "aws_endpoint_url_s3": endpoint,
@@ -78,7 +74,7 @@ class S3Settings:
             "connect_timeout": f"{CONNECT_TIMEOUT_SECONDS}s",
             "timeout": f"{REQUEST_TIMEOUT_SECONDS}s",
             # Only a proxy that excludes every host makes it ignore the proxy variables.
-            "proxy_url": self.proxy_url or self.resolve_endpoint(),
+            "proxy_url": self.proxy_url or self.endpoint or _format_amazon_endpoint(self.region),
             "proxy_excludes": "" if self.proxy_url else "*,0.0.0.0/0,::/0",
         }
 
