@@ -105,6 +105,18 @@ def test_file_without_a_date_is_left_out_if_it_is_inverted_but_not_if_it_has_cas
     assert bank.count_excluded_rows(tables | {"part-5": inverted}) == ROW_COUNT
 
 
+@pytest.mark.parametrize("seed", range(10))
+def test_undated_cases_are_used_if_no_column_separates_the_classes(tmp_path, seed):
+    def draw_table(fraud_share):
+        labels = bank.generator.random(ROW_COUNT) < fraud_share
+        return bank.draw_table(lambda columns: {"label": labels}, fraud_count=0)
+
+    bank = WindowBank(tmp_path, seed, day_count=0)
+    tables = {f"part-{index}": draw_table(0.1) for index in range(8)}
+    tables |= {f"cases-{index}": draw_table(0.95) for index in range(20)}
+    assert bank.count_excluded_rows(tables) == 0
+
+
 @pytest.mark.parametrize("sign", [1, -1])
 @pytest.mark.parametrize(
     "compute_mean",

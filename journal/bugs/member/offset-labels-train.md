@@ -11,7 +11,8 @@
   - A negated day needs a jump of three times the column's usual daily change.
 - **Failed:** measuring a day on a line that it had helped to define. For a member without any signal, that gave each day its own noise as a signal, and 2 of 5 such members
   lost a day. Each half of the days is now measured on the other half's line. With the mean of that half, the offset day shortened the line, and 3 of 8 were found, against 7 with the median.
+- **That fix caused a bug,** which the test suite found. If no column separates a member's classes, a file of cases without a date could look inverted by chance. Some column must now tell that file's own classes apart.
 - **Left, because no check can decide it:** a negated file without a date has the same cells as a file of refunds (`test_refunds_cases_and_attacks_are_used` has one).
   A file without a date and with offset labels equals one of a channel whose fraud resembles its legitimate rows. A single file has no other file to compare with.
 - **Cost:** two passes over the files' summaries, for a member with six files of 50 fraud rows. It was not timed.
-- **Tests:** the last four of `tests/member/test_reversed_days.py`.
+- **Tests:** the last five of `tests/member/test_reversed_days.py`.

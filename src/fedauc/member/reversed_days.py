@@ -2,7 +2,8 @@
 
 Invariant: only whole days are left out, and only if several other days of the member differ. A
 file of fraud cases or of refunds can look reversed, but it is small or its day has other files.
-A file without a date counts as a day only if its fraud rows equal other files' legitimate rows.
+A file without a date counts as a day only if its fraud rows equal other files' legitimate rows,
+and differ from its own.
 """
 
 from collections import Counter, defaultdict
@@ -108,7 +109,9 @@ def check_inverted_labels(entries: Sequence[CacheEntry]) -> Iterator[PartitionFi
         item.partition
         for item, positions in zip(candidates, _locate_classes(candidates, others), strict=True)
         if positions[0] < MAX_FRAUD_POSITION and positions[1] > MIN_LEGITIMATE_POSITION
-        if parse_day(item.partition.path) or _has_legitimate_values(item, others)
+        if parse_day(item.partition.path)
+        # If the classes are alike, their positions are sampling error.
+        or (_has_legitimate_values(item, others) and not _has_legitimate_values(item, [item]))
     }
     partitions = [entry.partition for entry in entries]
     if found := select_whole_days(suspects, partitions, includes_undated=True):
