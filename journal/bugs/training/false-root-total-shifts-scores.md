@@ -17,7 +17,7 @@
 With the larger of both curvatures it was stable in five runs, but its gradient is then not that of any loss, so it was not adopted. Mirroring only the children of the root left most of the shift.
 
 - **Cost.** Where the noise is 3, 30 and 100 times a row's norm, the stage's mean gain over 12 seeds was .208, .045 and .005, against .208, .043 and .008.
-- **Open: small jobs drop their rules more often.** An independent model tester ran `bank_pilot` in process, with 1,594 fraud rows and 300 in the reference. Over 23 seeds, it lost a mean of .0016 AUC against 0.5.0, with a standard error of .0007.
+- **Small jobs dropped their rules more often,** until [the limit became gradual](chance-rules.md#a-gradual-limit). An independent model tester ran `bank_pilot` in process, with 1,594 fraud rows and 300 in the reference. Over 23 seeds, it lost a mean of .0016 AUC against 0.5.0, with a standard error of .0007.
   Four seeds lost .006 to .011, and none gained over .0012. Three of the four were traced: the rules' validation gain was 1.4 to 2.0 standard errors, just under the 2 that keep them, and 2.1 to 2.6 with a least share of 0.02.
   One such `instant_scams` job gained .0055. No test shows this, because each seed is that close to the threshold.
 - **Failed attempt.** The least share then applied only to the curvature, and not to the variance that shrinks a leaf. On ten seeds of that job, forked after the network stage, the mean AUC was .9324, against .9326 without the change,

@@ -2,7 +2,8 @@
 
 Invariant: a job keeps its rules only if they raise the validation AUC. The validation rows are few,
 so they replace the default blend with the network only by one that is a standard error better.
-Unless the members' rows have proven a gain, the rules must also gain significantly.
+Unless the members' rows have proven a gain, that blend needs a significant gain, and a less
+certain one gives the rules a smaller weight.
 """
 
 from collections.abc import Sequence
@@ -19,7 +20,9 @@ from fedauc.trees.nodes import Nodes
 # Weights of the boosted score; the network's score has the remainder.
 DEFAULT_WEIGHT, OTHER_WEIGHTS = 0.9, (0.6, 0.3)
 MIN_GAIN_IN_STANDARD_ERRORS = 1.0
-SIGNIFICANT_STANDARD_ERRORS = 2.0  # At the smallest weight, where chance rules hide a gain least.
+# The gain at the smallest weight, where chance rules hide it least, that each weight needs. They
+# cost the square of the weight, and true rules gain in proportion to it.
+SIGNIFICANT_STANDARD_ERRORS, OTHER_STANDARD_ERRORS = 2.0, (1.5, 1.0)
 
 
 def finish_ensemble(
@@ -58,7 +61,9 @@ def _select_weight(
     if not has_proven_gain:
         gain = compare_auc(blend_scores(0), blend_scores(min(OTHER_WEIGHTS)))
         if gain.value <= SIGNIFICANT_STANDARD_ERRORS * gain.standard_error:
-            return 0
+            limits = zip(OTHER_WEIGHTS, OTHER_STANDARD_ERRORS, strict=True)
+            weight = next((w for w, count in limits if gain.value > count * gain.standard_error), 0)
+            return weight if compare_auc(blend_scores(0), blend_scores(weight)).value > 0 else 0
     gains = {default_weight: 0.0}
     for weight in OTHER_WEIGHTS:
         gain = compare_auc(blend_scores(default_weight), blend_scores(weight))

@@ -193,6 +193,22 @@ def test_validation_loss_within_sampling_error_does_not_end_a_gaining_stage(
     assert any(result.snapshot.increment_count > 30 for result in results)
 
 
+def test_harmful_last_round_does_not_cost_the_earlier_rules(consortium, results, monkeypatch):
+    def apply_harmful_last_sums(*arguments):
+        growth = apply_sums(*arguments)
+        if len(versions) < len(results) - 1:
+            return growth
+        rules = growth.increment
+        values = np.resize(np.float32([20, -20]), len(rules.values))
+        return growth._replace(increment=Ensemble(0.0, rules.columns, rules.nodes, values))
+
+    versions = []
+    monkeypatch.setattr("fedauc.training.boosting.trainer.apply_sums", apply_harmful_last_sums)
+    for result in run_rounds(consortium, SETTINGS, evaluation_interval=1000):
+        versions.append(result)
+    assert versions[-1].metrics.auc > results[-1].metrics.auc - 0.005
+
+
 def test_job_keeps_the_network_alone_if_the_rules_do_harm(consortium):
     """After the network stage, every member swaps its classes, which no screen can outvote."""
 
