@@ -46,3 +46,16 @@ jobs still end 0.02 to 0.04 below their second version: the validation rows miss
 - A job without reference rows cannot detect it.
 - A warm start begins with the usual penalty. Five of them on the linear table went from .8247 to .8231.
 - Leaving the step rows out of the gradient would give four times the validation rows. It was not tried, because they are a large part of a pilot's fraud rows.
+
+## Three more attempts for ten validation fraud rows
+
+These have 240 fraud rows at the members, and about 40 in the reference. None was adopted.
+
+| Option | Linear table of 40 columns | Other tables |
+|---|---|---|
+| None | Mean .8093; 3 of 20 seeds end over .005 below their best version | |
+| Half of the reference rows validate | .8028; 4 of 20 | Not run |
+| The L1 penalty is doubled from the start | .8117; 0 of 20 | It costs tables that do not overfit, as the first table above shows. Not run again |
+| The step rows' gain alone counts as overfitting | No gain: 4 of 7 seeds, 3 of them chosen for their loss, against 4 | `mixed` loses .004 and `regional` .002, as means of six seeds with 300 fraud rows |
+
+The two kinds of table need opposite penalties, and ten rows cannot tell them apart.

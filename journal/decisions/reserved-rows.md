@@ -117,3 +117,17 @@ a key that Spark had written as `1.0082099E7` changed its part. New rules expand
 
 The forged filter (`tests/known_issues/test_report_filter.py`). Members could hide the count of matches by repeating other rows, but a repeated row is
 easier to recover from the sums. Refusing all filters would end the protection of one-line jobs. [Three more defenses](../bugs/data/report-filter-reveals-transactions.md) failed.
+
+## The excess over the control is sampling error too
+
+The two months above had one table each, so they were two samples. Here each of 24 seeds, 9201 to 9224, drew all of `bank_pilot` anew. One cold job in process had a window of 30 days as its table, and members that
+held every held-out row. Its control had an independent window, and members without those rows. Cells are the report's minus the test table's AUC; recall.
+
+| Model | Mean, with its standard error | Deviation of one draw |
+|---|---|---|
+| The job | +.0007 ± .0016; +.004 ± .008 | .008; .038 |
+| The control | +.0014 ± .0014; +.007 ± .013 | .007; .062 |
+| The job minus the control | -.0007 ± .0013; -.003 ± .013 | .006; .061 |
+
+**The wrong guess** was that a control removes the sampling error. Two models rank different legitimate bursts highest, so their difference varies as much as either. Excesses of .050 and .027 are under one deviation,
+and a third of these draws had .05 or more in one direction. Thirty jobs on overlapping windows do not average that out. Warm chains were not run again.

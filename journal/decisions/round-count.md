@@ -37,7 +37,7 @@ These compare c61e260f with f866f268, which also has the shared counting cells a
 | `instant_scams` | .9386 (**.9301**); .294 (**.226**) | .9383 (.9368); .296 (.290) | 181; 182 |
 | `bank_pilot` | .9347 (.9338); .237 (.225) | .9349 (.9345); .234 (.229) | 63; 68 |
 
-The bold run's cause was not examined. `instant_scams` has since lost its initial nodes again.
+The bold run [excluded its largest bank](../bugs/training/excluded-largest-bank.md). `instant_scams` has since lost its initial nodes again.
 
 ## The network stage
 

@@ -23,8 +23,8 @@ warm start from it was not measured.
 
 With the whole filter, shared rows add nothing: -.009 ± .005 recall against members without them. One table's deviation
 is .033, so the excess of .054 that three jobs on one pilot table recorded is within that table's sampling error. The
-month of daily jobs in [reserved-rows.md](reserved-rows.md) was not repeated, and its excess over the control has no
-other explanation.
+month of daily jobs in [reserved-rows.md](reserved-rows.md) was not repeated, but 24 further tables show that its excess over
+the control is sampling error too.
 
 ## The record
 
@@ -67,4 +67,8 @@ announces the job, which jobs of under 400 members already did. With an ID it on
 ## Still open
 
 Related rows without a declared key, and rows whose ID and values have both changed, leave no trace that a hash could
-match (`tests/known_issues/test_related_rows.py`).
+match (`tests/known_issues/test_related_rows.py`). Such a table has the distribution of one with new, independent rows,
+which must start warm. [Release 0.4.0 guessed](declared-row-identity.md) from sketches and timestamps, and failed.
+
+A sample below the limit of the sum is hidden by the chance matches that keep the filter from confirming a guess. Its
+effect is bounded by the last row of the first table: .004 AUC and .017 recall, if all report rows had trained.

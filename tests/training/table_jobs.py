@@ -22,6 +22,13 @@ def draw_rows(generator, row_count, is_fraud, member_index=None):
     return rows
 
 
+def draw_grid_cell_rows(generator, row_count, is_fraud, member_index=None):
+    """A fifth of each class is one row, and the two rows are nearly equal."""
+    rows = draw_rows(generator, row_count, is_fraud)
+    rows[generator.random(row_count) < 0.2] = 0.15 if is_fraud else -0.15
+    return rows
+
+
 def draw_price_rows(generator, row_count, is_fraud, member_index=None):
     """Return a fixed price and a flag. Each class has its own random shares of the prices."""
     price_shares = np.random.default_rng(0).dirichlet(np.full(PRICE_COUNT, 0.4), 2)

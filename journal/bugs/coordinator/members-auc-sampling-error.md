@@ -50,3 +50,14 @@ removed the bias. But the deviation fell only from 0.0056 to 0.0046, and 2 of 17
 On a table that is harder by 0.01, such a clean job of three rounds is still refused in about 1 of 45 cases
 (`tests/known_issues/test_promotion.py`); longer jobs average more rounds.
 For a clearly better warm start, the first round replaces the record, so the bias makes that comparison lenient.
+
+## An exact standard error trades one fault for the other
+
+The rule's standard error is an upper bound, 1.75 times the true one at an AUC of 0.83. These are the shares of 300 trials of `member_auc_falls` in which it objects:
+
+| Fraud scores | Standard error | No fall | A fall of 0.005 | 0.015 |
+|---|---|---|---|---|
+| 500 | The bound; the true one | 0%; 3% | 0%; 7% | 2%; 27% |
+| 2,000 | The same | 0%; 3% | 1%; 14% | 32%; 72% |
+
+The true one was not adopted. It would bring back the refusals of clean jobs that this file describes, and still miss a quarter of those falls.

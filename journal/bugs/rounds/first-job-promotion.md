@@ -23,3 +23,8 @@ separate the tables (seed 6, and 14 corruptions of seed 5). Correct tables gave 
 gave 0.76, 0.42 and 0.83. Harmless tables reached 0.98. One filtered table gave 15, but noise on the scores also raises the ratio, so no upper limit was set.
 
 **Test.** `tests/known_issues/test_promotion.py`.
+
+**Rejected: no promotion of a first job.** Every documented program, from the tutorial on, exports its first job's model. The operator would have to run `fedauc promote` with no more evidence than the job had,
+and a refusal protects no earlier model.
+
+**No rule can decide the rest.** A table that lacks a column is the correct table of a consortium that chose to omit it. Members read only the job's columns, so every message is the same in both cases.

@@ -14,3 +14,6 @@
 - **Cost:** the client fetches and scores a second model, in parallel with the first, and uploads 4 bytes per report
   row. One job's selection keeps its tolerance, so `tests/known_issues/test_warm_starts.py` still fails.
 - **Tests:** `tests/rounds/policy/test_warm_start_chains.py`, `test_warm_start_submits_the_scores_of_its_chain_baseline`.
+- **Failed: no tolerance in a warm start's selection.** With 100 rows of a pattern that the table lacks, five warm starts
+  reached a recall of .30 to .51 on it. Selecting only versions without any validation loss left .02, .02, .03, .18 and .42.
+  Learning such a pattern costs validation AUC, just as a decline does, so only the chain's total can be limited.

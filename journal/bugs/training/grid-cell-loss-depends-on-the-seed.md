@@ -1,4 +1,4 @@
-# With two nearly equal frequent rows, some seeds lose 0.02 AUC (open)
+# With two nearly equal frequent rows, some seeds lose 0.02 AUC (partly fixed)
 
 **Found by** the test suite. After a change of the noise screen, `test_clipping_costs_little_auc_with_frequent_rows_in_one_grid_cell`
 measured a loss of .0080 instead of .0040, against its limit of .005.
@@ -28,7 +28,27 @@ is a gain below a limit, so a fall ends each phase, and a job can end in a troug
 Dividing equal rows would put one transaction's copies into both parts, and change the split of stored models, so it was not done. With an `id_column`, distinct
 transactions are divided by their IDs.
 
-**Tests.** That test now applies the same limit to the mean of seeds 0 to 4, which is weaker than its claim for seed 0.
-`test_no_seed_loses_auc_with_frequent_rows_in_one_grid_cell` applies it to each of them, and is an expected failure.
+## Two causes
 
-**Cost.** Eight more jobs, or about 80 s of CPU time.
+The frequent row's score was traced in each round.
+
+1. **The descent oscillates.** The curvature lacks that row, and `U`, which stands for such rows, is too small for one so concentrated.
+2. **Refinement's first step can drop its score** by 6 or more, from above all legitimate rows to below most. The report AUC falls to .58, and the validation AUC rises.
+   The trust region has no similar row. The next rounds repair most of it, but the job may end or select a version meanwhile.
+
+| Option | Result |
+|---|---|
+| The frequent row's values, without its label, join the curvature rows | 2 of 6 seeds still lost over .005 |
+| The outer product of the discrepancy joins the curvature, times 1 or 4 | Far worse: 8 of 12 jobs ended at .55 to .74, because the row was no longer learned |
+| No screening | The worst of 6 lost .006, so screening is not the cause |
+| `U` times 4 in every job | None of 22 seeds lost over .002. But a cold start's recall of a new pattern fell from .58 to .51 |
+| The same after any fall of .002 and one standard error | None of 18 seeds lost over .004. But three tests of new patterns, warm starts and attacks failed, and one `instant_scams` network lost .006 |
+| **Only after two such rounds of a late descent, and with under 500 validation fraud rows** | None of 12 seeds lost over .002, and those tests pass |
+
+Those seeds tuned the rule. On seeds 201 to 215, which did not, **the gain is small**: the mean final AUC rose from .8227 to .8252, and the median from .8268 to .8270. Two jobs ended over .005 below their best
+version, instead of three, and the worst has .8059 instead of .8043. Both show the second cause, and one of them had not lost before. The members' shared scores would show that cause a round later,
+but hostile members could then force rejections, so it was not built.
+
+**Tests.** `test_clipping_costs_little_auc_with_frequent_rows_in_one_grid_cell` again limits each of seeds 0 to 4. `tests/known_issues/test_frequent_fraud_row.py` has the second cause.
+
+**Cost.** In one of seven pairs of jobs, a new pattern's recall fell from .60 to .57. The three window tables have more validation fraud rows, so the rule does not apply to them.

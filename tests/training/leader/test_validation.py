@@ -116,6 +116,15 @@ def test_step_that_halves_the_recall_is_rejected(alerted_count, is_accepted):
     assert validator.validate_step(1, create_scores(alerted_count, 0.91), False) == is_accepted
 
 
+def test_loss_of_recall_that_outlasts_three_rejections_is_accepted_but_not_selected():
+    validator = create_recall_validator(weights := create_scores(500), ValidatorState())
+    results = [
+        validator.validate_step(version, create_scores(0, 0.91), False) for version in (1, 2, 3, 4)
+    ]
+    assert results == [False, False, False, True]
+    assert validator.get_selected_weights() == weights.tobytes()
+
+
 @pytest.mark.parametrize(("last_rank", "expected_version"), [(0.904, 2), (0.98, 5)])
 def test_slow_loss_of_recall_is_selected_only_with_a_clear_gain_of_auc(last_rank, expected_version):
     """Each version has a new leader. All but the last have nearly the same AUC."""

@@ -7,6 +7,7 @@ from tests.training import table_jobs
 from tests.training.frequent_row_fit import FREQUENT_ROW, estimate_frequent_row
 from tests.training.table_jobs import (
     MAX_AUC_LOSS,
+    draw_grid_cell_rows,
     draw_price_rows,
     draw_rows,
     measure_clipping_loss,
@@ -30,29 +31,12 @@ def test_clipping_costs_little_auc_with_frequent_rows_at_adjacent_prices(tmp_pat
     assert measure_clipping_loss(tmp_path, draw_adjacent_rows) < MAX_AUC_LOSS
 
 
-@pytest.fixture(scope="module")
-def grid_cell_losses(tmp_path_factory):
-    """The loss of each of five seeds."""
-
-    def draw_adjacent_rows(generator, row_count, is_fraud, member_index):
-        rows = draw_rows(generator, row_count, is_fraud)
-        rows[generator.random(row_count) < 0.2] = 0.15 if is_fraud else -0.15
-        return rows
-
-    directory = tmp_path_factory.mktemp("tables")
-    return [measure_clipping_loss(directory, draw_adjacent_rows, seed) for seed in range(5)]
+@pytest.mark.parametrize("seed", range(5))
+def test_clipping_costs_little_auc_with_frequent_rows_in_one_grid_cell(tmp_path, seed):
+    """The reference lacks the frequent fraud row, so an undamped descent oscillates."""
+    assert measure_clipping_loss(tmp_path, draw_grid_cell_rows, seed) < MAX_AUC_LOSS
 
 
-def test_clipping_costs_little_auc_with_frequent_rows_in_one_grid_cell(grid_cell_losses):
-    assert np.mean(grid_cell_losses) < MAX_AUC_LOSS
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one seed loses 0.017 AUC")
-def test_no_seed_loses_auc_with_frequent_rows_in_one_grid_cell(grid_cell_losses):
-    assert max(grid_cell_losses) < MAX_AUC_LOSS
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clipping costs 0.006 AUC")
 def test_clipping_costs_little_auc_with_fixed_prices(tmp_path):
     assert measure_clipping_loss(tmp_path, draw_price_rows) < MAX_AUC_LOSS
 

@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.algorithms.gauss_newton import DEFAULT_LEARNING_RATE, GaussNewton
+from fedauc.algorithms.gauss_newton import DEFAULT_LEARNING_RATE, RAMP_STEP_COUNT, GaussNewton
 from fedauc.algorithms.hyperparameters import Hyperparameters
 from fedauc.algorithms.model import FloatArray, Model
 from fedauc.algorithms.noise import Noise, compute_correlations
@@ -43,6 +43,10 @@ from fedauc.training.leader.validation import Validator, ValidatorState
 # in each round that overfits, relative to the last round that cannot have overfitted yet.
 # See journal/decisions/overfitting.md.
 L1_GROWTH_FACTOR, MAX_L1_FACTOR, BASELINE_ROUND_INDEX = 1.15, 2.0, 2
+# The reference has no curvature of a pattern that it lacks, so a descent can oscillate. After this
+# many consecutive rounds below the peak, that part of the damping rises. Earlier, it would slow
+# the pattern's learning. See journal/bugs/training/grid-cell-loss-depends-on-the-seed.md.
+OSCILLATING_ROUND_COUNT, OSCILLATING_UNCOVERED_FACTOR = 2, 4.0
 # Refinement mostly raises the recall, so its plateau counts 0.01 of that as 0.002 of the AUC.
 PLATEAU_RECALL_WEIGHT = 0.2
 
@@ -66,6 +70,7 @@ class LearnerState(msgspec.Struct):
     has_absent_holders: bool = False  # In the last round of a job with an anchor.
     l1_factor: float = 1.0
     has_rejected_step: bool = False
+    fallen_round_count: int = 0  # It stays at `OSCILLATING_ROUND_COUNT`.
 
 
 class Step(NamedTuple):
@@ -139,6 +144,7 @@ class Learner:
             self._anchor = encode_anchor(full_model, average, rows.unlabelled)
         self._empty_round_count = state.empty_round_count
         self._has_rejected_step = state.has_rejected_step
+        self._fallen_round_count = state.fallen_round_count
         self._slow_members, self._l1_factor = state.slow_members, state.l1_factor
         self._plan, self._has_absent_holders = plan, state.has_absent_holders
         self._synthetic_anchor = SyntheticAnchor(plan, rows, state.synthetic_anchor)
@@ -159,6 +165,7 @@ class Learner:
             self._has_absent_holders,
             self._l1_factor,
             self._has_rejected_step,
+            self._fallen_round_count,
         )
 
     def compute_noise(self, rare_row_count: float) -> Noise:
@@ -185,6 +192,7 @@ class Learner:
             is_refinement=self._is_refinement(problem.broadcast.round_index),
             anchor_gradient=anchor_gradient,
             l1_factor=self._l1_factor,
+            uncovered_factor=OSCILLATING_UNCOVERED_FACTOR if self._is_oscillating() else 1.0,
             loss_ratio=compute_loss_ratio(
                 self._settings.objective,
                 self.tables.histograms.astype(np.float64),
@@ -266,6 +274,10 @@ class Learner:
             validator.record_baseline()
         elif validator and validator.is_overfitting():
             self._l1_factor = min(self._l1_factor * L1_GROWTH_FACTOR, MAX_L1_FACTOR)
+        is_late_descent = round_index >= RAMP_STEP_COUNT and not self._is_refinement(round_index)
+        if validator and is_late_descent and not self._is_oscillating():
+            has_fall = validator.has_unguarded_fall()
+            self._fallen_round_count = self._fallen_round_count + 1 if has_fall else 0
         if validator and self._anchor and validator.has_large_gain():
             self._anchor = None  # The parent is far from the optimum.
             validator.state.fallback_weights = b""
@@ -341,6 +353,9 @@ class Learner:
             return 0.0
         recall_weight = PLATEAU_RECALL_WEIGHT * (self.schedule.state.phase is Phase.REFINEMENT)
         return self._validator.get_auc() + recall_weight * self._validator.get_mean_recall()
+
+    def _is_oscillating(self) -> bool:
+        return self._fallen_round_count >= OSCILLATING_ROUND_COUNT
 
     def _is_refinement(self, round_index: int) -> bool:
         return self.schedule.get_phase(round_index) >= Phase.REFINEMENT

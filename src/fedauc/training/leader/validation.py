@@ -19,8 +19,13 @@ from fedauc.training.leader.recall_guard import Recall, estimate_recalls, has_re
 
 # A step is rejected if it loses more AUC than the sum of these two.
 REJECTED_STANDARD_ERRORS, REJECTED_AUC_LOSS = 3.0, 0.002
+# With fewer validation fraud rows, the loss of an oscillation is within the selection's tolerance.
+MAX_UNGUARDED_FRAUD_COUNT = 500
 # Shares of the previous version's recall, and of the highest recall of a selected version.
 REJECTED_RECALL_LOSS, MAX_SELECTED_RECALL_LOSS = 0.5, 0.2
+# Each rejection damps the next steps. A loss that recurs after this many is no divergence, but a
+# cell of equal rows that any step moves across the threshold. The selection still guards it.
+MAX_RECALL_REJECTION_COUNT = 3
 # A job overfits if its step rows gain more AUC than its validation rows, by the sum of these two.
 OVERFITTING_STANDARD_ERRORS, OVERFITTING_AUC_GAP = 1.0, 0.015
 
@@ -36,6 +41,7 @@ class ValidatorState(msgspec.Struct):
     peak_recalls: list[Recall] = []  # The highest of the selected versions.
     baseline_ranks: bytes = b""  # See `record_baseline`.
     baseline_step_auc: float = 0.0
+    recall_rejection_count: int = 0  # Of the whole job, so that damped steps cannot renew it.
 
 
 class _Candidate(NamedTuple):
@@ -74,9 +80,11 @@ class Validator:
         """
         state, parent, candidate = self.state, self._newest, self._evaluate_weights(weights)
         is_acceptable = _is_selectable if is_strict else _is_acceptable
-        if not is_acceptable(parent.ranks, candidate.ranks) or has_recall_loss(
-            parent.recalls, candidate.recalls, REJECTED_RECALL_LOSS
-        ):
+        is_rejected = not is_acceptable(parent.ranks, candidate.ranks)
+        if not is_rejected and state.recall_rejection_count < MAX_RECALL_REJECTION_COUNT:
+            is_rejected = has_recall_loss(parent.recalls, candidate.recalls, REJECTED_RECALL_LOSS)
+            state.recall_rejection_count += is_rejected
+        if is_rejected:
             if state.fallback_weights and not _is_selectable(
                 _decode_ranks(state.initial_ranks), parent.ranks
             ):
@@ -112,6 +120,12 @@ class Validator:
     def has_large_gain(self) -> bool:
         """Return whether a step back to the job's initial weights would be rejected for its AUC."""
         return not _is_acceptable(self._newest.ranks, _decode_ranks(self.state.initial_ranks))
+
+    def has_unguarded_fall(self) -> bool:
+        """Return whether few rows show the newest accepted weights below the highest AUC."""
+        ranks = self._newest.ranks
+        loss, standard_error = _compare_ranks(_decode_ranks(self.state.peak_ranks), ranks)
+        return len(ranks) < MAX_UNGUARDED_FRAUD_COUNT and loss > REJECTED_AUC_LOSS + standard_error
 
     def record_baseline(self) -> None:
         """Let `is_overfitting` measure gains from the newest accepted weights."""
