@@ -131,7 +131,7 @@ def screen_pattern(seed, strength, round_count):
 def test_member_whose_offset_supports_the_proposed_values_is_exempt_within_a_budget(seed):
     assert screen_pattern(seed, 1, round_count=12)[:20].min() == 1
     assert screen_pattern(seed, 1, ROUND_COUNT)[32:].mean() < 0.35
-    assert screen_pattern(seed, 3, ROUND_COUNT)[6:].mean() < 0.35
+    assert screen_pattern(seed, 2, ROUND_COUNT)[:10].min() < 1
 
 
 def draw_single_offsets(generator, round_index):

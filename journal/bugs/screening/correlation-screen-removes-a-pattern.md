@@ -1,6 +1,6 @@
 # The correlation screen removes a bank's pattern that the reference lacks
 
-**Partly fixed.** It is a regression against 0.5.0.
+It was a regression against 0.5.0. [A second fix](#the-second-fix) keeps every holder that was measured, unless the network stage has lowered it.
 
 - **Found by** an independent model tester of [the fix](../../decisions/correlation-screen.md), with `fedauc simulate` on rules-40k. All 100 members were honest.
   One held 2,893 of the 40,000 fraud rows. Some of those were replaced by a conjunction of three intervals, which no other table had.
@@ -65,7 +65,29 @@ They lost .0010 to .0063, and none excluded the member. Three members that took 
 | Remove the leaves' second coordinates from the vectors | One of six jobs kept the holder |
 | Whiten the leaves by the step rows' correlations | None of three |
 
-**Left.** On seed 15, the holder's contribution is as large as that of `leaf_noise@0.4` for 25 rounds. It alternates in sign, probably because the step rows underestimate how much the pattern's leaves overlap.
-Estimating that overlap from the members' sums is untried.
+## The second fix
 
-**Tests.** `test_boosting_learns_one_members_pattern_that_the_reference_lacks` and `test_lasting_offset_of_a_single_member_is_bounded`. A larger pattern is the expected failure in `tests/known_issues/test_unconfirmed_patterns.py`.
+On a variant of rules-40k with 100 members, three of six further jobs still lost the holder.
+
+- **Wrong guess:** that the holder's contribution alternates in sign because the steps overshoot. At its whole weight, its support of the proposed values is positive in every round, at 2 to 13 standard errors of the step rows.
+  It turns negative only after the first reduction. So that reduction is the fault, and the members' overlap sums were not needed.
+- **Cause.** The cells' evidence often reached the threshold before the leaves' did, and the limit on the support exhausted the credit.
+- **Fix.** The evidence against a single member is slow in every part. And `screening/pattern_allowance.py` exempts the member with the most support from new evidence, if that support is at least twice its other differences in the leaves.
+  Noise has no such support. A hostile member can add it, so all members share 16 exempt rounds, and the limits on norms still apply, with twice the limit on the leaves.
+
+| Each cell is the pattern's AUC | 70% of a member's fraud, seed 1 | The same, seed 2 | 45% of a larger member's |
+|---|---|---|---|
+| Before | .57 | .62 | .64 |
+| Slow evidence in every part | .69 | .68 | .78 |
+| And a credit that a single member spends slowly | .64 | .86 | .82 |
+| **Slow evidence, and the exemption** | .86 | .86 | .93 |
+
+The first exemption ended at a support of 10, and left the leaves' limit alone. It kept 15 of 16 further holders, whose patterns had about 2% to 5% of the fraud rows. The present limits also kept the last one.
+FRESH
+
+**Cost.** A small set that poses as a holder, with `leaf_reversal@-4` to `@-16` and `leaf_noise`, cost at most .0042 in four runs on a tuning seed. A large one cost as much as its absence.
+Hostile members can also use up the exempt rounds.
+
+**Left.** The expected failure in `tests/known_issues/test_unconfirmed_patterns.py` still fails. Its holder leaves the network stage with an eighth of its weight, and its cells exceed their limit sevenfold before any rule proposes the pattern.
+
+**Tests.** `test_boosting_learns_one_members_pattern_that_the_reference_lacks`, `test_member_whose_offset_supports_the_proposed_values_is_exempt_for_a_limited_time` and `test_lasting_offset_of_a_single_member_is_bounded`.
