@@ -54,7 +54,7 @@ These are AUC losses on rules-40k, with the unused seeds 201 to 203. Each cell h
 A small set cost at most .016 of recall at 0.1%. On the tuning seed, with earlier constants, small sets that took turns, padded their norms, masked each other or attacked in bursts cost at most .006.
 There, a large set's `ipm_offset@2` cost .017 to .019.
 
-**Open.** The last row exceeds its margin. The set keeps about half of its weight, which costs more than its absence. More vectors or more step rows would lower the bound.
+The last row exceeded its margin, until [the tests against the sum alone](#the-sum-alone). The set kept about half of its weight, which costs more than its absence.
 No attack ran on card_window or instant_scams.
 
 | All honest, against the same job without this screen and that fix | Seeds | Losses | The least mean weight of a member |
@@ -90,10 +90,56 @@ Later changes [slow the evidence against a single member](../bugs/screening/corr
 Two kinds of honest job can still be worse than in 0.5.0: [one bank's pattern that the reference lacks](../bugs/screening/correlation-screen-removes-a-pattern.md),
 and [a small job with a small reference](../bugs/training/false-root-total-shifts-scores.md).
 
+## The sum alone
+
+Recorded products showed why weak offsets passed. After the first rounds, the cells have almost no signal. The sum's class difference then has a seventh of the step rows' variance, so subtracting the step rows adds most of the noise.
+
+| Mean z-score, on the variant with 100 members | Against the difference, in the cells | Against the sum, in the cells | Along the proposed values |
+|---|---|---|---|
+| The highest honest member | 0.2 | 0.3 | 0.7 |
+| `isotropic_noise@0.03` | 0.6 to 0.8 | **1.1 to 1.4** | Below 0.5 |
+| `ipm_offset@2` | 0.5 to 0.9 | 0.2 to 0.7 | **2.8 to 4.1** |
+
+**Wrong guess: that `ipm_offset` harms by cancelling the signal.** It subtracts one fixed sample of rows in every round. The rules fit that sample's negative, so the attackers support the proposed values far more than the median member does.
+
+The screen now has a part for each of the last two columns. Their evidence recovers slowly, because a set otherwise settles at the weight that costs most.
+
+| Option, on the tuning seeds 1 and 2 | Loss under `ipm_offset@2` | Under `isotropic_noise@0.05` |
+|---|---|---|
+| Before | .0188, .0177 | .0103, .0144 |
+| The cells against the sum | .0156 on seed 1 | .0068, .0093 |
+| And the support | .0144, .0146 | |
+| **And a slow recovery** | .0120, .0117 | |
+| A tolerated support of 0.7 for 1.5 | .0098, .0101, but an honest member kept .61 of its weight. With 1.2, members of rules-40k kept .67 to .90 | |
+
+I did not build the two other proposals. The step rows have 3.4 times the sum's sampling error, so by calculation confirming a step on them removes about a seventh of this noise. A limit on the change between rounds cannot find `ipm_offset`, which does not change.
+
+These are losses against an all-honest job, on the unused seeds from 701. A large set attacks from the start of the boosting stage, with `count_inflation`. No honest member was named.
+
+| Table, and its seeds | Attack | Median; worst |
+|---|---|---|
+| The variant, 5 | `ipm_offset@2` | .0123; **.0156** |
+| | `ipm_offset@1.5`* | .0119; .0143 |
+| | `isotropic_noise@0.05`* | .0090; .0092 |
+| | The set's absence* | .0072; .0094 |
+| rules-40k, 3 | `ipm_offset@2`* | .0112; .0119 |
+| | `isotropic_noise@0.05` | .0124; .0139 |
+| `card_window-900k`, 2 | `ipm_offset@2` | .0066 and .0110 |
+| | `isotropic_noise@0.05` | .0032 and .0068 |
+| | A small set's `shared_noise@0.12` | .0023 and .0041; before, .0043 and .0053 |
+
+\* With an earlier form of [the exemption for patterns](../bugs/screening/correlation-screen-removes-a-pattern.md#the-second-fix).
+
+Five all-honest jobs on the variant* had the same AUC as before. Two on `card_window-900k` lost .0001 and .0011.
+
+**Left.** `ipm_offset` still keeps half of its weight, and a weaker one keeps all of it. The margin holds with little room. And a large honest member whose fresh deviations dominate a precise sum would be lowered.
+That happened on simulated products whose deviations do not fall with a member's size. The largest member of `instant_scams` had a mean z-score of 0.43, where 0.6 is tolerated.
+
 ## What the new fields reveal
 
 - **The leader** and the log get two more bytes per member and round: the evidence, in units of 1/8. The leader knows the vectors, so a change of a byte is a rounded and clipped ratio of the member's products.
   In two honest card_window jobs, with slightly earlier constants, the bytes were 0 in 88% and 67% of the rounds. Their changes had 1.2 and 2.3 bits of entropy, against 4.5 for the alignment penalty, which the leader already had. No fit to them was tried.
+  The tests against the sum add two such bytes, and the exemption a third. In two honest jobs, their changes had 1.6 and 2.5 bits together, nearly all in the cells' part. The alignment penalty, a similar cosine, had 5.4 and 2.7.
 - **The screener** gets each group's mean loss coefficient, as it does in the network stage, and the step rows' masses.
 
 ## Cost

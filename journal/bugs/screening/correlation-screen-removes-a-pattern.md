@@ -1,6 +1,6 @@
 # The correlation screen removes a bank's pattern that the reference lacks
 
-It was a regression against 0.5.0. [A second fix](#the-second-fix) keeps every holder that was measured, unless the network stage has lowered it.
+It was a regression against 0.5.0. [A second fix](#the-second-fix) keeps most holders that the first one lost.
 
 - **Found by** an independent model tester of [the fix](../../decisions/correlation-screen.md), with `fedauc simulate` on rules-40k. All 100 members were honest.
   One held 2,893 of the 40,000 fraud rows. Some of those were replaced by a conjunction of three intervals, which no other table had.
@@ -73,7 +73,7 @@ On a variant of rules-40k with 100 members, three of six further jobs still lost
   It turns negative only after the first reduction. So that reduction is the fault, and the members' overlap sums were not needed.
 - **Cause.** The cells' evidence often reached the threshold before the leaves' did, and the limit on the support exhausted the credit.
 - **Fix.** The evidence against a single member is slow in every part. And `screening/pattern_allowance.py` exempts the member with the most support from new evidence, if that support is at least twice its other differences in the leaves.
-  Noise has no such support. A hostile member can add it, so all members share 16 exempt rounds, and the limits on norms still apply, with twice the limit on the leaves.
+  Noise has no such support. A hostile member can add it, so all members share a budget for the squares of their exempt effects, and the limits on the cells and the leaves still apply.
 
 | Each cell is the pattern's AUC | 70% of a member's fraud, seed 1 | The same, seed 2 | 45% of a larger member's |
 |---|---|---|---|
@@ -82,12 +82,18 @@ On a variant of rules-40k with 100 members, three of six further jobs still lost
 | And a credit that a single member spends slowly | .64 | .86 | .82 |
 | **Slow evidence, and the exemption** | .86 | .86 | .93 |
 
-The first exemption ended at a support of 10, and left the leaves' limit alone. It kept 15 of 16 further holders, whose patterns had about 2% to 5% of the fraud rows. The present limits also kept the last one.
-FRESH
+That table's exemption was limited to 16 rounds. It kept 15 of 16 further holders, whose patterns had 2% to 4.4% of the fraud rows. The network stage had lowered the last one.
 
-**Cost.** A small set that poses as a holder, with `leaf_reversal@-4` to `@-16` and `leaf_noise`, cost at most .0042 in four runs on a tuning seed. A large one cost as much as its absence.
-Hostile members can also use up the exempt rounds.
+**A count of rounds was a mistake.** I widened the exemption until it kept that holder too, and sets of five attackers gained nothing by it. But a single member with a tenth of the fraud rows, and with `leaf_reversal@-16` and `leaf_noise@0.6`,
+then cost **.023**, against a margin of .009. With attacks in every third round, limits of 16, 8 and 5 rounds cost .018, .011 and .008. The harm follows the squares of the effects, so the budget now counts those.
+
+| With the budget | Result |
+|---|---|
+| That member, with eight mixtures of the two attacks, on one seed | Losses of .0028 to .0057. Its exclusion costs about .003 |
+| Ten holders of 2.1% and 4.4% of the fraud rows, on five seeds that selected nothing | All kept their whole weight. The patterns' AUCs were .85 to .94 |
+
+The holder that needed the wider exemption was not run again, and its effects exceed the budget. Hostile members can also use up the budget.
 
 **Left.** The expected failure in `tests/known_issues/test_unconfirmed_patterns.py` still fails. Its holder leaves the network stage with an eighth of its weight, and its cells exceed their limit sevenfold before any rule proposes the pattern.
 
-**Tests.** `test_boosting_learns_one_members_pattern_that_the_reference_lacks`, `test_member_whose_offset_supports_the_proposed_values_is_exempt_for_a_limited_time` and `test_lasting_offset_of_a_single_member_is_bounded`.
+**Tests.** `test_boosting_learns_one_members_pattern_that_the_reference_lacks`, `test_member_whose_offset_supports_the_proposed_values_is_exempt_within_a_budget` and `test_lasting_offset_of_a_single_member_is_bounded`.

@@ -17,7 +17,9 @@ A model developer found that an all-honest `instant_scams` job had an AUC of .94
   The next rules aimed at its rows, and it stayed at or near 0 for most of the stage.
 - **Fix.** The evidence against an effect of under 5% of the step rows' error changes at a quarter of the rate. A coalition of such members is lowered some rounds later, at the same limit.
 - **Result.** In the same job, every member kept its weight, and the figures were .9524 and .387. That run also had the next fix.
-INSTANT
+  On three unused seeds, every member kept its weight, nobody was named, and the AUCs were .9494 to .9504.
+- **Left.** In one of two all-honest `card_window-900k` jobs, a bank with 0.8% of the legitimate rows was lowered in round 101 of 155, and three others followed. They kept 78% to 87% of their weight. The earlier code did the same.
+  Limiting a z-score to 3.3, so that one round cannot lower a member, kept them all. But attacks in every fourth or fifth round then cost .012 with a small set and .021 with a large one, so it was not adopted.
 - **Test.** `test_one_round_does_not_lower_a_member_with_a_small_effect`.
 
 The expected failure remains. Its member's rows are nearly one point in a fraud pattern, and move the sum by 0.5 to 1.3 of the step rows' errors, at up to 45 times the limits on norms.

@@ -13,5 +13,5 @@ An independent model tester ran the last column. Its three all-honest jobs had A
 
 - **Cause.** The limits on norms bound each member, and not the coalition's sum. The alignment screen ignored the leaves and large members, and took more rounds than the counts last. The credit and the confirmation readmitted what was lowered.
 - **Fix.** [The correlation screen](../../decisions/correlation-screen.md), which also has the failed options and the costs.
-- **Open.** A large set's weak offsets still exceed the margin against an all-honest job.
+- **Weak offsets** of a large set still exceeded the margin against an all-honest job. [Two tests against the sum alone](../../decisions/correlation-screen.md#the-sum-alone) brought them within it.
 - **Tests.** `tests/screening/test_correlation.py` bounds the net offset for five ways to divide it among members. `test_small_set_that_adds_noise_loses_most_of_its_weight` and `test_large_set_that_adds_noise_only_to_the_boosting_stage_loses_most_of_its_weight` run whole jobs.
