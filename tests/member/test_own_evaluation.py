@@ -39,6 +39,16 @@ def test_bank_measures_no_row_that_it_trained_on(tmp_path, id_column, change):
     assert compare_models("column:risk", model, table, notes=notes).second.auc == result.auc
 
 
+def test_only_note_of_format_1_has_unsorted_hashes(tmp_path):
+    _, model, days = train_on_first_day(tmp_path, "id")
+    (path,) = (tmp_path / "trained").iterdir()
+    hashes = msgspec.msgpack.decode(path.read_bytes())["row_sets"][0]["id_hashes"]
+    fields = {"files": [], "row_hashes": np.frombuffer(hashes, np.uint64)[::-1].tobytes()}
+    path.write_bytes(msgspec.msgpack.encode(fields | {"format_version": 1}))
+    result = evaluate_model(model, days[0], notes=TrainedRowNotes(tmp_path))
+    assert result.member_row_count == len(days[0])
+
+
 def test_chance_matches_exclude_no_row(tmp_path):
     _, model, days = train_on_first_day(tmp_path, None, ignore=("amount", "risk"))
     assert not evaluate_model(model, days[1], notes=TrainedRowNotes(tmp_path)).excluded_row_count

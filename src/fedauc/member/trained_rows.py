@@ -283,7 +283,7 @@ class TrainedRowNotes:
                         continue
                     sets = [replace(item, value_hashes=b"") for item in note.row_sets]
                     note = replace(note, row_sets=sets)
-                rows = rows.merge_rows(note) if rows else note
+                rows = (rows or TrainedRows(set())).merge_rows(note)  # It sorts format 1.
         return TrainedRowFilter(spec, rows, TrainedRows(set())) if rows else None
 
     def _list_job_ids(self) -> dict[str, int]:
