@@ -12,7 +12,6 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
-from msgspec.structs import astuple
 from sklearn.metrics import roc_auc_score
 
 from fedauc.algorithms.metrics import Metrics, compute_metrics
@@ -30,7 +29,7 @@ SEEDS = range(2101, 2106)
 WINDOW_DAY_COUNT = 30
 # The rows that an attack takes from the honest histograms, as multiples of its declared rows.
 NEGATIVE_FACTORS = 0.1, 0.25, 0.5, 1, 2, 4
-# Of the rows of an attack that tries to stay under the limits of `evaluation/influence.py`.
+# Of the rows of an attack that tries to avoid the warning of `evaluation/influence.py`.
 FALSE_SHARES = 0.02, 0.035, 0.05, 0.07, 0.1, 0.14, 0.16, 0.2, 0.3, 0.45, 0.7
 
 
@@ -89,7 +88,7 @@ def measure_seed(
         sums, counted, screening = sum_counts(layout, sent, ceilings, generator, True, metrics)
         figures = compute_figures(layout, sums.histograms)
         listed = [MemberCounts("", "counted", tuple(pair)) for pair in counted.tolist()]
-        has_warning = bool(any(astuple(screening)) or describe_excess(listed, np.array(ceilings)))
+        has_warning = bool(screening.auc_change or describe_excess(listed, np.array(ceilings)))
         values = np.array([figures.auc, figures.auc, figures.recall_at_0_1_percent])
         return values, has_warning, sums.histograms
 

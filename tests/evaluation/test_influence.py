@@ -30,17 +30,19 @@ def compute_pooled_auc(members):
     return roc_auc_score(*map(np.concatenate, list(zip(*members, strict=True))[:2]))
 
 
-def test_hostile_members_move_the_auc_by_at_most_twice_their_enrolled_share():
-    generator = np.random.default_rng(0)
-    honest = [draw_rows(generator, (40, 360)) for _ in range(19)]
-    members = [*honest, draw_rows(generator, (200, 1800), -4, 5)]
-    auc, screening = evaluate_members(generator, members, [(1800, 18_000)] * 20)
-    assert auc == pytest.approx(compute_pooled_auc(honest), abs=0.1)
-    assert screening.excessive_indexes == [19]
+@pytest.mark.parametrize("seed", range(10))
+def test_fraud_attack_on_an_honest_bank_is_counted_and_reported(seed):
+    """The model misses the attack, which has up to 20 times the bank's usual fraud rows."""
+    generator = np.random.default_rng(seed)
+    members = [draw_rows(generator, (40, 360)) for _ in range(29)]
+    members.append(draw_rows(generator, (generator.integers(200, 800), 360), fraud_mean=0))
+    auc, screening = evaluate_members(generator, members, [(1800, 18_000)] * 30, seed % 3 > 0)
+    assert auc == pytest.approx(compute_pooled_auc(members), abs=2e-4)
+    assert screening.auc_change
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_false_scores_change_the_auc_within_the_limit_and_the_stated_change(seed):
+def test_false_scores_change_the_auc_within_the_stated_change(seed):
     """Each hostile member declares up to five times its share, and has its own false scores."""
     generator = np.random.default_rng(seed)
     sizes = (generator.lognormal(0, 1, (60, 1)) * [100, 400]).astype(int) + 1
@@ -51,7 +53,6 @@ def test_false_scores_change_the_auc_within_the_limit_and_the_stated_change(seed
     ]
     auc, screening = evaluate_members(generator, hostile + honest, 45 * sizes, seed % 3 > 0)
     change = abs(auc - compute_pooled_auc(honest))
-    assert change <= (sizes[:3].sum(axis=0) / sizes.sum(axis=0)).sum() + 0.02
     assert change <= screening.auc_change + REPORTED_CHANGE_STEP
 
 
@@ -63,9 +64,8 @@ def test_honest_members_are_counted_whatever_their_row_counts(seed):
     counts = generator.poisson(sizes * generator.choice([0, 1, 1, 1, 7, 30], (40, 1)))
     members = [draw_rows(generator, pair, generator.uniform(1.5, 2.6)) for pair in counts]
     ceilings = 45 * (sizes if seed % 2 else np.full_like(sizes, sizes.max()))
-    auc, screening = evaluate_members(generator, members, ceilings, seed % 3 > 0)
+    auc, _ = evaluate_members(generator, members, ceilings, seed % 3 > 0)
     assert auc == pytest.approx(compute_pooled_auc(members), abs=2e-4)
-    assert not screening.excessive_indexes
 
 
 def test_broken_feed_of_a_usual_size_is_counted_and_reported():
@@ -77,8 +77,8 @@ def test_broken_feed_of_a_usual_size_is_counted_and_reported():
     assert screening.auc_change == pytest.approx(0.1)
 
 
-@pytest.mark.parametrize("arguments", [(["a"], 0.0), ([], 0.1), ([], 0.0)])
-def test_summary_has_the_warning(arguments):
+@pytest.mark.parametrize("auc_change", [0.1, 0.0])
+def test_summary_has_the_warning(auc_change):
     result = evaluate_rows([], create_fraud_rows(np.random.default_rng(0), np.zeros(50, int)))
-    result = replace(result, margin=describe_influence(*arguments))
-    assert bool(summarize_result(result).warning) == any(arguments)
+    result = replace(result, margin=describe_influence(auc_change))
+    assert bool(summarize_result(result).warning) == bool(auc_change)

@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 import pytest
+from sklearn.metrics import roc_auc_score
 
 from fedauc.evaluation.counts import count_rows
 from fedauc.evaluation.differences import find_isolation
@@ -83,6 +84,18 @@ def test_invalid_counts_of_a_small_member_leave_rows_of_each_class(has_screener)
     get_counts(layout, updates[-1]).histograms[0, 5] += 1
     result = sum_counts(layout, updates, row_counts, generator, has_screener)
     assert result.row_counts.sum(axis=0).min() >= MIN_ROWS
+
+
+@expect_failure("an honest bank under a fraud attack sends the same counts")
+def test_hostile_members_move_the_auc_by_at_most_twice_their_enrolled_share():
+    generator = np.random.default_rng(0)
+    layout, labels = create_layout(EvaluationSettings(version=1), METRICS), np.arange(400) < 40
+    honest = [create_rows(labels, generator.normal(2 * labels)) for _ in range(19)]
+    hostile = create_rows(labels.repeat(5), -9.0 * labels.repeat(5) + 5)
+    updates = [count_rows(layout, rows, None) for rows in (*honest, hostile)]
+    sums = sum_counts(layout, updates, [(1800, 18_000)] * 20, generator).sums
+    expected = roc_auc_score(np.tile(labels, 19), np.concatenate([x.scores for x in honest]))
+    assert compute_figures(layout, sums.histograms).auc == pytest.approx(expected, abs=0.1)
 
 
 @expect_failure("a false-positive rate of 0.1% needs only a few rows, which no limit excludes")

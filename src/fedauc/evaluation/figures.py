@@ -125,21 +125,13 @@ def describe_excess(members: list[MemberCounts], ceilings: Counts) -> str:
     )
 
 
-def describe_influence(excessive_names: list[str], auc_change: float) -> str:
-    """The arguments are from a `CountScreening`."""
-    text = ""
-    if excessive_names:
-        text += (
-            f"{_WARNING_PREFIX}{len(excessive_names)} of them, such as {excessive_names[0]}, were "
-            "left out, because their scores differ from the others' and would change the AUC by "
-            "more than their enrolled shares. Hostile members do that, and so can a fraud attack."
-        )
-    if auc_change:
-        text += (
-            f"{_WARNING_PREFIX}a few counted members' scores differ from the others', and change "
-            f"the AUC by about {auc_change:.2f}."
-        )
-    return text
+def describe_influence(auc_change: float) -> str:
+    if not auc_change:
+        return ""
+    return (
+        f"{_WARNING_PREFIX}a few counted members' scores differ from the others', and change the "
+        f"AUC by about {auc_change:.2f}. Hostile members do that, and so can a fraud attack."
+    )
 
 
 def summarize_result(result: EvaluationResult) -> EvaluationSummary:

@@ -3,7 +3,7 @@
 The screening vectors are secret sets of bins. A histogram of n rows has exactly n in the set of all
 bins, and from 0 to n in every other. So the screener never refuses an honest group, and a member
 gains little from negative counts. The leader refuses a declaration above the member's ceilings.
-The sets above a quantile also give each group's mean rank, whose effect `influence` limits.
+The sets above a quantile also give each group's mean rank, whose effect `influence` estimates.
 """
 
 from itertools import accumulate
@@ -16,13 +16,11 @@ from numpy.typing import NDArray
 from fedauc.algorithms.metrics import Metrics
 from fedauc.evaluation.holders import write_absences
 from fedauc.evaluation.influence import (
-    MIN_REPORTED_DEVIATION,
     QUANTILE_COUNT,
     ClassGroups,
     count_hostile_members,
     draw_quantile_scores,
     estimate_auc_change,
-    find_excessive_groups,
 )
 from fedauc.evaluation.layout import CountVectors, Layout
 from fedauc.masking.plan import FULL_LEVEL, Integers, SumPlan, create_plan, decode_plan, encode_plan
@@ -51,8 +49,7 @@ class CountPlan(NamedTuple):
 class CountScreening(msgspec.Struct, frozen=True):
     """The screener's reply."""
 
-    excessive_indexes: list[int]  # Of the updates in the groups that `influence` leaves out.
-    auc_change: float  # Of `estimate_auc_change`, for the remaining groups.
+    auc_change: float  # Of `estimate_auc_change`, for the valid groups.
 
 
 class _Request(msgspec.Struct, frozen=True):
@@ -141,23 +138,14 @@ def screen_counts(
     is_in_range = (counts >= 0) & (counts <= totals * (1 + TOLERANCE))
     is_in_range &= counts[..., :1] >= totals * (1 - TOLERANCE)
     is_valid = np.asarray(is_in_range.all(axis=(1, 2)))
-    is_excessive, changes = np.zeros_like(is_valid), []
-    for class_index in range(2):
-        groups, rows, indexes = _list_class_groups(terms, counts, is_valid, class_index)
-        is_excessive[rows] |= find_excessive_groups(groups, terms.hostile_count)[indexes]
-    for class_index in range(2):
-        groups, *_ = _list_class_groups(terms, counts, is_valid & ~is_excessive, class_index)
-        changes.append(groups.compute_changes(groups.row_counts > 0, MIN_REPORTED_DEVIATION))
-    reply = CountScreening(
-        np.flatnonzero(is_excessive).tolist(), estimate_auc_change(changes, terms.hostile_count)
-    )
-    return (is_valid & ~is_excessive) / FULL_LEVEL, msgspec.msgpack.encode(reply)
+    changes = [_list_class_groups(terms, counts, is_valid, i).compute_changes() for i in range(2)]
+    reply = CountScreening(estimate_auc_change(changes, terms.hostile_count))
+    return is_valid / FULL_LEVEL, msgspec.msgpack.encode(reply)
 
 
 def _list_class_groups(
     terms: _Request, counts: NDArray[np.float64], is_kept: NDArray[np.bool_], class_index: int
-) -> tuple[ClassGroups, NDArray[np.intp], NDArray[np.intp]]:
-    """Return the groups of the kept updates, those updates' indexes, and the group of each."""
+) -> ClassGroups:
     group_indexes, row_counts, enrolled_shares = (
         np.reshape(values, (-1, 2))[:, class_index]
         for values in (terms.group_indexes, terms.row_counts, terms.enrolled_shares)
@@ -170,7 +158,7 @@ def _list_class_groups(
         np.bincount(indexes, values[rows]).astype(np.float64)
         for values in (row_counts, enrolled_shares, ranks)
     )
-    return ClassGroups(sizes, shares, rank_sums / sizes), rows, indexes
+    return ClassGroups(sizes, shares, rank_sums / sizes)
 
 
 def _draw_sets(shape: tuple[int, ...], generator: np.random.Generator) -> NDArray[np.int64]:

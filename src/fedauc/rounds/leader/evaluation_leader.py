@@ -77,7 +77,6 @@ from fedauc.training.contract.interface import OpenedSum, TrainingError
 READ_RETRY_SECONDS = 0.5
 NO_ROWS_DETAIL = "has no row that did not train this version, or fewer than its min_class_rows"
 INVALID_DETAIL = "a class was left out, because it or another member of its group was refused"
-EXCESSIVE_DETAIL = "its group's scores would change the AUC by more than the group's enrolled share"
 MAX_DETAIL_FINDING_COUNT = 3  # An honest member has no more.
 
 RecordT = TypeVar("RecordT", EvaluationAnnounced, EvaluationCommitted)
@@ -288,12 +287,11 @@ class EvaluationLeader(EpochLeader):
             request, self._sum, generator, self._announce_sum
         )
         members, screening = self._list_screened_members()
-        names = [self._names[updates[index].member_index] for index in screening.excessive_indexes]
         openings = self._history.list_openings({item.name: item.row_counts for item in members})
         holder_counts = np.count_nonzero([member.row_counts for member in members], axis=0)
         sums, is_opened = yield from self._sum.open_counts(openings, holder_counts)
         sketches = yield from self._withhold_similar_histograms(sums)
-        warning = describe_influence(names, screening.auc_change)
+        warning = describe_influence(screening.auc_change)
         result = self._create_result(members, sums, is_opened, warning)
         counts = (sums.amount_row_counts[0] * is_opened.amounts[0, :, 0]).tolist()
         fields = result.job_id, environment.replica_id, updates, masking, result, counts, sketches
@@ -305,12 +303,7 @@ class EvaluationLeader(EpochLeader):
         updates, levels = self._sum.list_updates(), np.frombuffer(result.levels, np.uint8)
         counted = self._planned.row_counts * (self._planned.plan.get_term_levels(levels) > 0)
         screening = msgspec.msgpack.decode(result.reply, type=CountScreening)
-        names = {self._names[updates[index].member_index] for index in screening.excessive_indexes}
-        members = [
-            msgspec.structs.replace(item, detail=EXCESSIVE_DETAIL) if item.name in names else item
-            for item in self._list_members(updates, counted)
-        ]
-        return members, screening
+        return self._list_members(updates, counted), screening
 
     def _announce_sum(self, plan: SumPlan, levels: NDArray[np.uint8]) -> Steps[None]:
         members, _ = self._list_screened_members()
