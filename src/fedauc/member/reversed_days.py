@@ -34,6 +34,7 @@ MIN_JUMP_FACTOR = 3.0  # Between a column's change to a negated day, and its usu
 MAX_FRAUD_POSITION, MIN_LEGITIMATE_POSITION = 0.25, 0.5
 MIN_OFFSET_FRAUD_COUNT, MIN_OFFSET_FILE_COUNT = 50, 6  # Fewer give uncertain positions.
 MIN_DEVIATIONS = 6.0  # Median absolute ones, or four standard deviations.
+MIN_USUAL_POSITION = 0.8  # Of the median file. Sampling error alone can give 0.5.
 MAX_OFFSET_RATE_FACTOR = 1.5  # An attack adds fraud rows to the usual ones, but an offset does not.
 _CENTRAL_QUANTILES = slice(QUANTILES.start + 2, QUANTILES.stop - 2)
 
@@ -134,7 +135,7 @@ def check_offset_labels(entries: Sequence[CacheEntry]) -> Iterator[PartitionFind
         positions[index::2] = _locate_classes(halves[index], halves[1 - index])[:, 0]
     median = np.median(positions)
     limit = min(MAX_FRAUD_POSITION, median - MIN_DEVIATIONS * np.median(abs(positions - median)))
-    if not limit > 0 or median < MIN_LEGITIMATE_POSITION:
+    if not limit > 0 or median < MIN_USUAL_POSITION:
         return  # The columns do not separate this member's classes clearly enough.
     rates = np.array([np.divide(*item.partition.row_counts) for item in files])
     is_suspect = (positions < limit) & (rates <= MAX_OFFSET_RATE_FACTOR * np.median(rates))
