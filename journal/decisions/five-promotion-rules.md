@@ -76,3 +76,10 @@ first run. A table of two days whose alert rate triples gives thresholds that wo
 
 Deleted with their rules: `test_copied_rows.py`, `test_promotion_sampling_error.py`, and the tests of filtered tables, drifting counters and large gains.
 So a first job's table of repeated rows is no longer refused.
+
+## Both sides, with the rules of 0.6.0
+
+`promotion_faults --repeats 2` promoted no harmful model in 44 jobs with seed 9101, and none in 44 with seed 9102 after [recent values](../bugs/training/new-category-with-late-labels.md) were added.
+It refused 23 and 21 harmful models, and 12 and 13 harmless ones. The 7 of 22 harmful [first jobs](../bugs/rounds/first-job-promotion.md) of seed 9103 were promoted.
+
+Thirty clean warm starts ran once with each release, on a sliding window of 14 days with late labels, a weekday and a weekend flag. None was refused, against one with release 0.5.0.

@@ -51,4 +51,4 @@ but hostile members could then force rejections, so it was not built.
 
 **Tests.** `test_clipping_costs_little_auc_with_frequent_rows_in_one_grid_cell` again limits each of seeds 0 to 4. `tests/known_issues/test_frequent_fraud_row.py` has the second cause.
 
-**Cost.** In one of seven pairs of jobs, a new pattern's recall fell from .60 to .57. The three window tables have more validation fraud rows, so the rule does not apply to them.
+**Cost.** In one of eight pairs of jobs, a new pattern's recall fell from .60 to .57. The three window tables have more validation fraud rows, so the rule does not apply to them.

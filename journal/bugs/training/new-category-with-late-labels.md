@@ -17,7 +17,12 @@
 - **Rejected without a run:** comparing the newest day's alert rate with the table's. A weekend would fail that.
 - **A changed guess.** Only a lower rate counted at first, since late labels cannot raise it. But a control with prompt
   labels gave 0.26% at the threshold for 0.1%, so with days both directions count.
+- **Results,** in single runs on a cluster. With 12% of the newest day's fraud reported, the old code promoted a model with
+  0.007% false positives and a recall of .089, against .174. That job is now refused. So are a new category and a new
+  required column in tables without a timestamp, and the column is promoted with prompt labels. One job with 25% of the
+  labels was promoted at 0.042%, which is within the limit, although its recall fell from .174 to .136.
 - **Left:** a first job without a timestamp. Its table equals one that is [sorted by channel](../client/sorted-table-has-recent-column.md).
-- **Cost:** the client encodes 16,384 more rows. With recent values, the last version has two more scoring passes. A value
+- **Cost:** the client encodes 16,384 more rows, in 0.11 s of CPU time for `card_window`, 0.06 s for `instant_scams` and
+  0.03 s for `bank_pilot`. None of those tables has a finding. With recent values, the last version has two more scoring passes. A value
   that truly changes the newest rows' alert rate threefold delays the promotion until it is no longer recent.
 - **Tests:** `tests/client/jobs/test_recent_values.py`, and `test_recent_values_are_found_if_they_change_their_rows_alert_rate` and the two after it.
