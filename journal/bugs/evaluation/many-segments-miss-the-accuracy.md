@@ -17,3 +17,18 @@ Misses of any AUC's bound, for clustered scores. In half of the last column's se
 A wrong guess: that the number of bins was the limit. Under 900 edges mattered. The limit was how fast the bins narrow, for clusters that are a millionth of a bin wide. No seed needed more than six refinements.
 
 **Cost.** A member of 0.5.0 declines a count in which the segments have their own edges. The result is then the previous count's.
+
+## One member of 0.5.0 prevented every refinement
+
+An independent model tester ran eight members, two of them of 0.5.0, with 24 segments and a feed of nearly equal values. The first refinement already gave each segment its own edges, so the first count was the result.
+Its AUC was off by 0.017, and a segment's by 0.43. `max_auc_error` stated that, but 0.5.0 would have refined four times.
+
+The first four refinements now share their edges, and eight may follow. The test is `test_members_that_need_shared_edges_get_an_accurate_auc_before_they_decline`.
+With 32 clustered segments and the seeds 4000 to 4149, which had no part in the choice:
+
+| Shared refinements | Misses | Refinements: mean (most) | With members of 0.5.0: worst bound of all rows | Their worst segment's bound: median (worst) |
+|---|---|---|---|---|
+| Only while they suffice | 0 | 3.6 (8) | .30 | .33 (.50) |
+| **Four** | 0 | 4.8 (10) | .006 | .002 (.17) |
+
+Four shared ones within the earlier total of eight missed in 3 of 40 seeds. Two kept the total, but left a bound of .013.

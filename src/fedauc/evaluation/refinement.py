@@ -14,7 +14,8 @@ from fedauc.evaluation.holders import add_absence_bin
 from fedauc.evaluation.layout import CountVectors, Layout, convert_from_ranks
 
 MAX_AUC_ERROR = 2e-4
-MAX_REFINEMENT_COUNT = 8
+MAX_REFINEMENT_COUNT = 12
+SHARED_REFINEMENT_COUNT = 4  # These come first, because members of fedauc 0.5.0 decline the others.
 MAX_ADDED_EDGE_COUNT = 32_768  # Per refinement.
 ADDED_EDGE_SHARE = 7 / 8  # Of those that an update has room for.
 MAX_CELL_COUNT = 400_000  # Of all histograms of a class. Both classes fit in an update of 4 MiB.
@@ -37,11 +38,15 @@ def refine_layout(
 
     Return None if the AUC of all rows, and that of each opened segment, is accurate enough.
     """
-    refined = _divide_bins(layout, sums, first_layout) if number <= MAX_REFINEMENT_COUNT else None
+    if number > MAX_REFINEMENT_COUNT:
+        return None
+    refined = _divide_bins(layout, sums, first_layout, number <= SHARED_REFINEMENT_COUNT)
     return add_absence_bin(refined) if refined and layout.has_absence_bin else refined
 
 
-def _divide_bins(layout: Layout, sums: CountVectors, first_layout: Layout) -> Layout | None:
+def _divide_bins(
+    layout: Layout, sums: CountVectors, first_layout: Layout, shares_edges: bool
+) -> Layout | None:
     histograms = np.concatenate([sums.histograms[:, None], sums.segments], axis=1)
     layouts = [layout, *layout.segment_layouts]
     errors = np.array([compute_tie_errors(x, histograms[:, i]) for i, x in enumerate(layouts)])
@@ -66,9 +71,9 @@ def _divide_bins(layout: Layout, sums: CountVectors, first_layout: Layout) -> La
         refined = np.unique(np.concatenate([kept, *parts]).astype(np.int64))[1:-1]
         return refined, (errors[indexes] / (counts + 1)).sum(axis=1).max()
 
-    if not layout.segment_edges:  # Members of fedauc 0.5.0 can count only under shared edges.
+    if not layout.segment_edges:
         shared, error = plan_edges(slice(None))
-        if error <= MAX_AUC_ERROR / 2 or not sums.segments.any():
+        if shares_edges or error <= MAX_AUC_ERROR / 2 or not sums.segments.any():
             return replace(layout, edges=convert_from_ranks(shared).tobytes())
     plans = [plan_edges(slice(index, index + 1))[0] for index in range(len(layouts))]
     length = max(map(len, plans))  # A repeated edge adds an empty bin.
