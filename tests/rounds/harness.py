@@ -281,7 +281,9 @@ class System:
         self.coordinator.handle_worker_restart(worker_index)
 
     def run_until_idle(self, seconds=0.0):
+        """`seconds` pass while the replicas run. Adding to `now` instead is a pause of them all."""
         self.now += seconds
+        self.coordinator._due_time += seconds
         while True:
             while self.queue:
                 self.queue.popleft()()

@@ -86,6 +86,7 @@ class Coordinator:
         self._log = log
         self._on_version = on_version
         self._deadline = math.inf
+        self._due_time = math.inf  # Of the next call of `advance_state`, as of the last one.
         self._workers = WorkerDirectory(environment, self.state)
         self._models: dict[str, ModelRuntime] = {}  # One for each of `state.models`.
         self._roles = ReplicaRoles(environment)
@@ -235,7 +236,10 @@ class Coordinator:
             model.handle_role_reply(peer_id, message)
 
     def advance_state(self) -> None:
-        self._deadline = math.inf
+        # A leader keeps its term if all replicas pause, so only its late timer shows that outage.
+        if (now := self._environment.get_monotonic_time()) > self._due_time:
+            self.log_waits.add_ended_wait(self._due_time, now)
+        self._deadline = self._due_time = math.inf
         status = self._log.get_status()
         term = status.term if status.role == "leader" else 0
         if term != self._elected_term:
@@ -261,6 +265,7 @@ class Coordinator:
         if self.state.erasure.record_index:  # The log's status then describes the applied erasure.
             last_index, later_indexes = self.state.get_erasable_indexes()
             self._log.erase_entries(last_index, is_chunk_entry, later_indexes)
+        self._due_time = max(self.get_deadline(), now)
 
     def _wait_for_repair(self, error: EntryUnavailableError, *models: ModelRuntime) -> None:
         logger.warning("waiting for a repair: %s", error)

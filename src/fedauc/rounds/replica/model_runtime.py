@@ -320,8 +320,9 @@ class ModelRuntime:
             open_seconds = self._environment.get_wall_time() - job.advanced_at
         else:
             open_seconds = now - self._advance_time
-        resume_time = max(self._term_start_time, self._proposer.log_waits.get_outage_time(now))
-        served_seconds, limit_seconds = now - resume_time, job.round_deadline_seconds
+        limit_seconds = job.round_deadline_seconds
+        outage_time = self._proposer.log_waits.get_outage_time(now, limit_seconds)
+        served_seconds = now - max(self._term_start_time, outage_time)
         remaining_seconds = max(
             limit_seconds - open_seconds, min(limit_seconds, RESUMPTION_SECONDS) - served_seconds
         )
