@@ -9,7 +9,8 @@
   the same weights are compared with each announcement that has no result. A repetition takes only the announced members if all have answered,
   so a member that returns does not fail it.
 - **Rejected:** waiting for an absent member of the lost sum would hold the model's queue for up to 15 minutes.
-- **What remains:** the segments' sizes of a lost sum are not recorded, so the rules for segments and amounts do not cover it.
+- **What remains:** the segments' sizes of a lost sum are not recorded, so the rules for segments and amounts do not cover it. `test_part_that_has_gained_one_row_is_withheld` shows that. A fix needs a second
+  record between the opening of the sizes and of the segments, and has not been tried.
 - **Tests:** `tests/rounds/leader/test_lost_evaluations.py`. Eight of its nine cases fail without the fix.
 - **Simulator:** of seeds 0 to 199 of `evaluations`, 7 reported a violation before, and 10 after, since the new entry changes each schedule. Five are refused
   differences, of which one follows a lost sum. In three, a refused group left too few rows, as in two seeds before. One is a round deadline after 15 simulated seconds, and in one only

@@ -9,6 +9,7 @@
   The wait ends if the connection resumes. In one run of each of the three cases, commits resumed after 11 to 12 s.
 - **Rejected:** the server could distrust a member's new connection, but that one usually reaches another worker process. Handing over
   whenever a job has long had no version would cause elections while members read their files.
-- **What remains:** the handover takes about 12 s instead of 6 s. Members of 0.5.0 still dial at once.
+- **What remains:** the handover takes about 12 s instead of 6 s. Members of 0.5.0 still dial at once: with four of them, nothing committed for 70 s. `tests/known_issues/test_dropped_packets.py`
+  shows that. No fix in the replicas has been tried.
 - **Tests:** `test_stall_lasts_if_each_new_connection_stalls_too` in `tests/transport/test_network_faults.py`.
 - **Cost:** after a path has broken two new connections in a row, a member returns up to 60 s after its repair.

@@ -1,0 +1,26 @@
+# One member's invalid counts can fail a small evaluation (open)
+
+- **Found by** an independent model tester, who traced the simulator's `evaluations`. It has not been run on real processes.
+- **Symptom.** A member with 27 of 102 fraud rows and 67 of 818 legitimate rows sent invalid counts. The evaluation failed with 0 legitimate rows.
+- **Cause.** That member shared a group of fraud rows with two others, and a refused group's members lose both classes. They held 76% of the legitimate rows, and a class
+  stays closed with under a quarter of its rows, or 1,024. With two live replicas, a class of under 1,024 rows is one group, whatever the member's size.
+- **Not tried.** A fix would count again in other groups. Each attempt shows the screener other groups' products, so it needs its own privacy argument.
+- **Test.** `test_invalid_counts_of_a_small_member_leave_rows_of_each_class`, an expected failure.
+
+## The simulator's other violations
+
+`python -m benchmarks.faults.deterministic_simulation --workload evaluations --count 700` reported 16 violations, of which 5 are among the first 200 seeds.
+
+| Seeds | Cause |
+|---|---|
+| 52, 182, 192, 381, 425, 495, 652 | This bug. The first three were traced, and the others have the same message |
+| 119, 325, 598, 697 | The documented refusal after a [lost sum](lost-sum-opened-again.md). In seed 119, the absent member had crashed. The others were not traced |
+| 270, 295 | The documented refusal if one member is absent or excluded, and an earlier result has it |
+| 54, 621 | The simulated operator submitted only evaluations for 10 s. Those committed, but the check expects a version |
+| 659 | A member displaced its own update with one under an ended epoch's key. An evaluation waits up to ten minutes for a connected member |
+
+Seed 71 was [a leader's pause](../rounds/pause-or-short-outage-failed-the-job.md), and is fixed. The workload was not changed.
+
+`_is_expected_failure` was checked against the manual. It accepts a refusal only if the difference has exactly the rows of the named member, and one of the two evaluations
+lacks that member. So it accepts no more than the manual does, and the second and third rows above are refusals that it could accept. With a leader that refuses after any earlier sum,
+5 of 20 seeds reported a violation. The workload does not check that a refusal occurs. A separate check found no two opened sums of equal weights that differ by one member in those 700 seeds.
