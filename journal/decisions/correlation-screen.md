@@ -132,7 +132,7 @@ These are losses against an all-honest job, on the unused seeds from 701. A larg
 
 Five all-honest jobs on the variant* had the same AUC as before. Two on `card_window-900k` lost .0001 and .0011.
 
-**Left.** `ipm_offset` still keeps half of its weight, and a weaker one keeps all of it. The margin holds with little room. And a large honest member whose fresh deviations dominate a precise sum would be lowered.
+**Left.** `ipm_offset` still keeps half of its weight, and a weaker one keeps all of it. The margin holds for it with little room, and [bursts of noise](../bugs/trees/hostile-noise-blocks-features.md) still exceed it. And a large honest member whose fresh deviations dominate a precise sum would be lowered.
 That happened on simulated products whose deviations do not fall with a member's size. The largest member of `instant_scams` had a mean z-score of 0.43, where 0.6 is tolerated.
 
 ## What the new fields reveal
