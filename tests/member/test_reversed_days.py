@@ -100,6 +100,7 @@ def test_file_without_a_date_is_left_out_if_it_is_inverted_but_not_if_it_has_cas
 
     bank = WindowBank(tmp_path, seed, day_count=0)
     tables = {f"part-{index}": bank.draw_table() for index in range(5)}
+    tables["remainder"] = bank.draw_table(row_count=1 + 5 * seed, fraud_count=0)
     assert bank.count_excluded_rows(tables | {"cases": bank.draw_table(create_cases)}) == 0
     inverted = bank.draw_table(REVERSALS["label_excess"])
     assert bank.count_excluded_rows(tables | {"part-5": inverted}) == ROW_COUNT
@@ -138,4 +139,24 @@ def test_days_of_a_column_that_crosses_zero_are_used(tmp_path, sign, compute_mea
     bank.fit_spec(set_range(0, 7))
     ranges = [(compute_mean(day) - 0.5, compute_mean(day) + 0.5) for day in range(14)]
     tables = {f"day-{day}": bank.draw_table(set_range(*item)) for day, item in enumerate(ranges)}
+    assert bank.count_excluded_rows(tables) == 0
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_days_on_which_both_classes_shift_are_used(tmp_path, seed):
+    """No single column shows that the classes of such a day differ as usual."""
+
+    def shift_values(shift):
+        return lambda columns: {
+            name: bank.generator.normal(10 + shift + 0.5 * columns["label"])
+            for name in [*columns, *"abcdefgh"]
+            if name != "label"
+        }
+
+    bank = WindowBank(tmp_path, seed, day_count=0)
+    bank.fit_spec(shift_values(0))
+    tables = {
+        f"day-{day}": bank.draw_table(shift_values(-0.5 * (day % 7 == 6)), fraud_count=80)
+        for day in range(21)
+    }
     assert bank.count_excluded_rows(tables) == 0

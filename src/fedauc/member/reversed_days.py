@@ -35,6 +35,7 @@ MAX_FRAUD_POSITION, MIN_LEGITIMATE_POSITION = 0.25, 0.5
 MIN_OFFSET_FRAUD_COUNT, MIN_OFFSET_FILE_COUNT = 50, 6  # Fewer give uncertain positions.
 MIN_DEVIATIONS = 6.0  # Median absolute ones, or four standard deviations.
 MIN_USUAL_POSITION = 0.8  # Of the median file. Sampling error alone can give 0.5.
+MAX_OFFSET_SEPARATION = 0.5  # Between a file's two positions. A weekend can lower both.
 MAX_OFFSET_RATE_FACTOR = 1.5  # An attack adds fraud rows to the usual ones, but an offset does not.
 _CENTRAL_QUANTILES = slice(QUANTILES.start + 2, QUANTILES.stop - 2)
 
@@ -130,15 +131,17 @@ def check_offset_labels(entries: Sequence[CacheEntry]) -> Iterator[PartitionFind
     if len(files) < MIN_OFFSET_FILE_COUNT:
         return
     # A file's own sampling error would make its classes look separate.
-    positions, halves = np.empty(len(files)), (files[::2], files[1::2])
+    class_positions, halves = np.empty((len(files), 2)), (files[::2], files[1::2])
     for index in 0, 1:
-        positions[index::2] = _locate_classes(halves[index], halves[1 - index])[:, 0]
+        class_positions[index::2] = _locate_classes(halves[index], halves[1 - index])
+    positions, legitimate_positions = class_positions.T
     median = np.median(positions)
     limit = min(MAX_FRAUD_POSITION, median - MIN_DEVIATIONS * np.median(abs(positions - median)))
     if not limit > 0 or median < MIN_USUAL_POSITION:
         return  # The columns do not separate this member's classes clearly enough.
     rates = np.array([np.divide(*item.partition.row_counts) for item in files])
     is_suspect = (positions < limit) & (rates <= MAX_OFFSET_RATE_FACTOR * np.median(rates))
+    is_suspect &= positions - legitimate_positions < MAX_OFFSET_SEPARATION
     suspects = {
         item.partition
         for item in compress(files, is_suspect)
@@ -173,4 +176,7 @@ def _has_legitimate_values(entry: CacheEntry, others: Sequence[CacheEntry]) -> b
 
     columns = [name for name, _ in entry.summary.columns]
     profiles = [get_profile(item, 1) for item in others]
+    # A few rows differ significantly from no class.
+    min_row_count = max(item.row_count for item in profiles) / 2
+    profiles = [item for item in profiles if item.row_count >= min_row_count]
     return not all(compare_profiles(profiles, get_profile(entry, 0), columns))

@@ -6,7 +6,7 @@ import pytest
 from fedauc.client.jobs.recent_values import list_recent_findings
 from fedauc.data.encoding.rows import compute_row_hashes
 from fedauc.rounds.policy.model_comparison import NEW_CATEGORY, RECENT_COLUMN, RECENT_VALUE
-from testing.split_tables import create_window, read_table, set_column
+from testing.split_tables import FIRST_DAY, create_window, read_table, set_column
 
 DAY_COUNT, DAILY_ROW_COUNT = 14, 500
 TABLE = create_window(0, DAY_COUNT, DAILY_ROW_COUNT)
@@ -62,6 +62,30 @@ def test_values_of_the_newest_days_are_found(tmp_path, split, names, new_shares)
 def test_periodic_and_steady_values_are_not_recent(tmp_path, split, seed, draw_values):
     values = draw_values(np.random.default_rng(seed))
     assert not list_findings(tmp_path, values, **SPLITS[split])[1]
+
+
+@pytest.mark.parametrize("split", SPLITS)
+@pytest.mark.parametrize("end_hour", [6, 8, 11, 14])
+@pytest.mark.parametrize("release_day_count", [0, 1, 4])
+def test_hours_of_an_incomplete_day_are_not_recent(tmp_path, split, end_hour, release_day_count):
+    table = create_window(0, 10, 1500)
+    hours = (table["event_time"].to_numpy() - FIRST_DAY) // np.timedelta64(1, "h")
+    table = set_column(table, "hour", hours % 24)
+    table = set_column(table, "app", np.where(hours // 24 >= 10 - release_day_count, "v9", "v8"))
+    holdout = read_table(tmp_path, table.filter(hours < 9 * 24 + end_hour), **SPLITS[split])
+    columns = [item.column for item in list_recent_findings(holdout, None)]
+    assert columns == ["app"] * bool(release_day_count)
+
+
+@pytest.mark.parametrize("split", SPLITS)
+@pytest.mark.parametrize("has_event_time", [False, True])
+def test_values_of_new_accounts_are_not_recent(tmp_path, split, has_event_time):
+    table = create_window(0, 1, 5000)
+    ages = np.random.default_rng(0).integers(2000, size=len(table))
+    table = set_column(table, "account_open_date", FIRST_DAY - ages * 86_400)
+    table = set_column(table, "is_new_account", ages < 200)
+    table = table if has_event_time else table.drop_columns("event_time")
+    assert not list_recent_findings(read_table(tmp_path, table, **SPLITS[split]), None)
 
 
 def test_weekday_of_a_short_table_is_not_recent(tmp_path):

@@ -33,6 +33,7 @@ MIN_VALUE_SHARE = 1 / MAX_VALUE_HASH_COUNT  # About one day of a quarter.
 MIN_VALUE_ROW_COUNT = 10  # Of the newest rows. Smaller counts reach `MIN_SHARE_FACTOR` by chance.
 MIN_SHARE_FACTOR = 2.0  # Between a recent value's shares of the newest rows and of all.
 MIN_DAY_COUNT = 8  # In fewer days, a weekday looks like a new value.
+MAX_DAY_COUNT = 400  # A longer range is that of the dates of accounts or cards.
 MIN_DAILY_ROW_COUNT = 30
 
 Days = NDArray[np.int32]
@@ -41,12 +42,13 @@ Days = NDArray[np.int32]
 def list_recent_findings(holdout: Holdout, promoted: FeatureSpec | None) -> list[DataFinding]:
     """`holdout` must have the job's final spec, because `value_hashes` depend on the encoding."""
     spec, (rows, days) = holdout.spec, _sample_rows(holdout)
-    is_newest = None if days is None else days >= np.sort(days)[-MIN_NEWEST_ROW_COUNT:][0]
+    is_newest = None if days is None else _mark_newest_rows(days)
     if is_newest is None and promoted is None:
         return []
     earlier = {normalize_column_name(f.column): f for f in (promoted.features if promoted else ())}
     all_inputs = list_optional_inputs(replace(spec, optional_columns=tuple(spec.column_names)))
     encoded, findings = holdout.encode_rows(rows), []
+    has_usable_days = days is not None and _has_usable_range(days)
     for feature, inputs in zip(spec.features, all_inputs, strict=True):
         parent, block = (
             earlier.get(normalize_column_name(feature.column)),
@@ -55,7 +57,7 @@ def list_recent_findings(holdout: Holdout, promoted: FeatureSpec | None) -> list
         found: list[DataFinding] = []
         if _has_many_missing_values(spec, feature) and (is_newest is not None or parent is None):
             found += _check_presence(feature.column, ~inputs.find_missing_rows(encoded), is_newest)
-        if days is not None and is_newest is not None and np.ptp(days) + 1 >= MIN_DAY_COUNT:
+        if days is not None and is_newest is not None and has_usable_days:
             found += _check_newest_values(feature.column, block, days, is_newest)
         elif isinstance(feature, CategoricalFeature) and isinstance(parent, CategoricalFeature):
             found += _check_new_categories(feature, parent, block)
@@ -83,6 +85,15 @@ def _sample_rows(holdout: Holdout) -> tuple[NDArray[np.intp], Days | None]:
     if days is None or len(np.unique(days[is_kept := ~labels[rows] & (days != MISSING_DAY)])) < 2:
         return rows[~labels[rows]], None
     return rows[is_kept], days[is_kept]
+
+
+def _mark_newest_rows(days: Days) -> Mask:
+    return np.asarray(days >= np.sort(days)[-MIN_NEWEST_ROW_COUNT:][0])
+
+
+def _has_usable_range(days: Days) -> bool:
+    first_day, last_day = np.quantile(days, [0.05, 0.95])  # A few dates may be placeholders.
+    return bool(np.ptp(days) + 1 >= MIN_DAY_COUNT and last_day - first_day < MAX_DAY_COUNT)
 
 
 def _has_many_missing_values(spec: FeatureSpec, feature: Feature) -> bool:
@@ -115,7 +126,13 @@ def _check_newest_values(
     if newest_shares.sum() < MIN_SHARE_INCREASE:
         return
     matches = compute_row_hashes(block) == values[:, None]
-    is_recent = newest_shares >= MIN_SHARE_FACTOR * matches.mean(axis=1)
+    # The last day may be incomplete, so the days before it can show a recent value too.
+    is_earlier = days < days.max()
+    daily_shares = np.maximum(
+        _compute_daily_shares(matches, days),
+        _compute_daily_shares(matches[:, is_earlier], days[is_earlier]),
+    )
+    is_recent = daily_shares >= MIN_SHARE_FACTOR * matches.mean(axis=1)
     has_value = matches[is_recent].any(axis=0)
     share, newest_share = has_value.mean(), newest_shares[is_recent].sum()
     if newest_share >= share + MIN_SHARE_INCREASE and not _is_periodic(
@@ -123,6 +140,16 @@ def _check_newest_values(
     ):
         text = f"{newest_share:.0%} of the newest rows have values that {share:.0%} of all have"
         yield _create_value_finding(RECENT_VALUE, column, text, values[is_recent])
+
+
+def _compute_daily_shares(matches: Mask, days: Days) -> NDArray[np.float64]:
+    """Return each value's share of the newest rows, as if they were at least a usual day's.
+
+    An incomplete day has a higher share of some hours or banks, but no more rows of them.
+    """
+    is_newest, counts = _mark_newest_rows(days), np.unique_counts(days).counts
+    usual_count = np.median(np.repeat(counts, counts))
+    return np.asarray(matches[:, is_newest].sum(axis=1) / max(is_newest.sum(), usual_count))
 
 
 def _is_periodic(has_value: Mask, days: Days, newest_share: float) -> bool:

@@ -1,0 +1,13 @@
+# Values of a steady table counted as recent, and prevented the promotion
+
+- **Found by:** an independent model tester of the [fix for new categories](../training/new-category-with-late-labels.md), which caused it.
+- **Symptoms:** on a cluster, two tables with complete labels were not promoted. One ended at 07:00, and its nights had four times the fraud rate. The other
+  had one day, an `account_open_date` and a flag for new accounts. Both were promoted before that fix, and with it once the trigger was left out.
+- **Causes:** the newest rows of an incomplete day have only its first hours. And any date column gave the days, so new accounts were the newest rows.
+- **Fix:** a value's rows are compared with a usual day's row count, of which an incomplete day has no larger share. The days before the last are measured too, so
+  that a release of several days is still found. Dates whose central 90% span 400 days or more show no recent values.
+- **Rejected without a run:** adding the previous day to an incomplete one. That hides a release that only the incomplete day has.
+- **Left:** the dates of accounts that are all under 400 days old, and a holiday on the last day whose risk is truly three times the usual one. One `fedauc promote` settles each.
+  The check of a column's presence is unchanged.
+- **Cost:** a table of transactions over more than 400 days is checked as one without a timestamp.
+- **Tests:** `test_hours_of_an_incomplete_day_are_not_recent` and `test_values_of_new_accounts_are_not_recent`.
