@@ -21,7 +21,7 @@ Options without numbers were rejected without a run.
 
 ## Measurements
 
-[The docs](../../docs/operators/evaluation.md#error-and-hostile-members) have the hostile members' effect. Before [their limit](../bugs/evaluation/false-scores-move-the-auc.md), its worst case was an AUC change of .91, for one day under ceilings of 45 days.
+[The docs](../../docs/operators/evaluation.md#error-and-hostile-members) have the hostile members' effect. Its worst case is an AUC change of .92, for one day under ceilings of 45 days, and [has a warning](../bugs/evaluation/false-scores-move-the-auc.md).
 Forty seeds of the deterministic simulator had 65 evaluations and 185 elections, and no violation.
 
 An independent model tester found errors of at most 6e-5 under failover, overlapping exports, CSV, Delta and absent members. It found two misses of the goal of 2e-4, both from ties
@@ -111,4 +111,4 @@ They changed the AUC by 0.003 against the new day alone, and raised the warning 
 ## Limits
 
 - The rules on row counts miss exchanged rows, groupings that nearly coincide, and some combinations of three row sets. [Sketches](../bugs/evaluation/equal-counts-hide-differences.md) find most of those.
-- Hostile members' effect on recalls and amounts has no bound.
+- Hostile members' scores and amounts have no bound. Weights by enrolled shares cut a simulated median shift from .21 to .05, but the figures would no longer be those of the pooled rows.

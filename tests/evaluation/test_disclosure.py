@@ -99,6 +99,7 @@ def test_no_combination_of_segments_isolates_few_rows(seed, has_steady_segment, 
         values = [value.upper() if generator.integers(2) else value for value in values]
         result = evaluate_rows(results, rows.take_rows(np.arange(end)), values)
         if result is None:  # Its rows nearly equal those of earlier segments.
+            assert not has_steady_segment
             continue
         vectors.append(is_counted := rows.labels & (np.arange(len(rows.labels)) < end))
         for value, figures in result.segments.items():

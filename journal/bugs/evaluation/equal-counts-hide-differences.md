@@ -14,3 +14,6 @@
   The leader has opened the histogram before it decides, so the rule protects the result and the log, and not against the leader.
 - **Cost.** Up to 13 kB per record, which tell about 170 bits of each histogram. A correction of one row's values now blocks evaluations of those weights until more rows arrive.
 - **The simulator.** The extra task changed its schedules. In seed 8, a member then never got an evaluation's task, and the evaluation was rightly refused. Seed 24 did so before. The checker now expects that refusal if exactly that member computed no update for one of the two jobs.
+- **Checked by** an independent model tester. The simulator's checker accepts more than before: also a member that the earlier result lists as missing. But the refused difference must still equal that one member's rows.
+  A leader that was changed to refuse equal counts was reported in 7 of the 11 seeds in which it did so. In the other four no job failed, as is right for a refused refinement. No seed below 24 has two differing members, so that case was only read.
+  `test_no_combination_of_segments_isolates_few_rows` had begun to skip refusals in its earlier cases too, and fails for them again. Of 1,440 daily evaluations with distinct or only 20 to 200 scores, sketches refused none and withheld no segment.

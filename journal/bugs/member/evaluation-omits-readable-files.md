@@ -12,3 +12,5 @@ If the remaining columns have many equal rows, the rule for [chance matches](cha
 It also covers a column that the missed job made optional, whose absence had hidden a trained row.
 
 **Test.** `tests/member/test_evaluation_reading.py`, and `test_rows_with_ids_need_no_column_that_a_missed_job_dropped` with its counterpart without IDs.
+
+The test of consent now expects counts instead of a `ConsentError`. An independent model tester found it as strict: it requires the exact counts, and that the refused column is not read.

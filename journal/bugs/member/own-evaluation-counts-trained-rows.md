@@ -9,3 +9,4 @@
 - **Cost.** The top-level figures of a table that has wholly trained are now null. `--all-rows` gives the earlier ones.
 - **One note of 0.5.0.** An independent model tester upgraded a member after its first job, and `evaluate` still counted 148 of its 3,000 trained rows. Format 1 stores unsorted hashes, and only a merge of two notes sorted them.
   Each note is now merged. The test is `test_only_note_of_format_1_has_unsorted_hashes`.
+- **Time.** Merging 128 notes of 300,000 rows took 6.7 s on a loaded machine, and `compare` does that for each model. `--all-rows` reads no note.
