@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedauc.training.contract.settings import TrainingSettings
+from testing.in_process import run_rounds
 from tests.screening.support import SETTINGS
 from tests.training.support import Job, create_consortium
 
@@ -33,3 +34,12 @@ def test_most_sums_of_one_group_lack_the_hostile_member(hostile_index, factor):
 
 def test_honest_members_of_one_group_are_in_every_sum():
     assert list_fraud_coefficients(0, 1, 16).all()
+
+
+@pytest.mark.parametrize("row_counts", [[(3, 300)] * 20, [(5, 300)] * 8], ids=["60", "40"])
+def test_honest_members_of_one_group_are_in_every_boosting_sum(row_counts):
+    """Privacy noise gives such a group a negative mass in some rounds."""
+    settings = TrainingSettings(model=SETTINGS["model"], rounds=16, boosting_rounds=12)
+    for result in run_rounds(create_consortium(row_counts), settings, evaluation_interval=100):
+        assert not result.snapshot.suspects
+        assert result.trace.opened.aggregate.coefficients.all()

@@ -150,10 +150,14 @@ def _compute_factors(evidence: Vector) -> Vector:
 
 
 def _estimate_masses(inputs: CorrelationInputs) -> Vector:
-    """Shrink each term's mass towards the step rows', as far as privacy noise dominates it."""
+    """Shrink each term's mass towards the step rows', as far as privacy noise dominates it.
+
+    A class that is one group has no `typical_norms` to measure that noise, and gets the step rows'.
+    """
     step_masses = np.array(inputs.step.masses)
     noise_ratios = MASS_ERROR_RATIO * inputs.typical_norms[..., 0] / step_masses
     differences = inputs.products[..., MASS_INDEX] - step_masses
+    differences *= inputs.typical_norms[..., 0] > TINY**0.5
     return np.asarray(step_masses + differences / (1 + noise_ratios**2))
 
 
