@@ -1,10 +1,16 @@
 """Hostile members' unfinished messages share a memory limit that closes no honest connection."""
 
 import random
+from unittest.mock import Mock
 
+import msgspec
 import pytest
 
-from fedauc.coordinator.workers.worker import MEMBER_LIMITS
+from fedauc.algorithms.model import MAX_PARAMETER_COUNT
+from fedauc.coordinator.workers.worker import MEMBER_LIMITS, Worker
+from fedauc.masking.quantization import Vectors
+from fedauc.rounds.messages.role_messages import StartRound
+from fedauc.rounds.messages.worker_messages import OpenRound
 from fedauc.transport.connection import MAX_SLICE_BYTES, SLICE
 from fedauc.transport.credit import UNMETERED_BYTES
 from fedauc.transport.frames import encode_header
@@ -72,6 +78,23 @@ class Sender:
     def close(self, reason):
         self.close_count += 1
         self.set_length(0)
+
+
+@pytest.mark.parametrize("is_helper", [False, True])
+@pytest.mark.parametrize("value_count", [1000, MAX_PARAMETER_COUNT])
+@run_in_loop
+async def test_few_members_may_send_the_length_of_their_round(network, is_helper, value_count):
+    messages, update_bytes = LongMessages(MessageLengths()), 8 * MAX_PARAMETER_COUNT + 10_000
+    for member_id in range(1000):
+        messages.record_demand(member_id, update_bytes if member_id < 50 else 50_000)
+    vectors = Vectors(bytes(2 * value_count), [1.0, 1.0], 1)
+    message = StartRound((1, 1), 0, vectors, 32) if is_helper else OpenRound(1, vectors)
+    worker = Worker(Mock(), None, Mock(long_messages=messages))
+    worker._handle_frames([memoryview(msgspec.msgpack.encode(message))])
+    senders = [Sender(messages, False) for _ in range(50)]
+    for sender in senders:
+        sender.set_length(update_bytes)
+    assert any(item.close_count for item in senders) == (value_count < MAX_PARAMETER_COUNT)
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -14,6 +14,7 @@
   They now use credit. Its default of 50 hostile members beside 300 is over a tenth, and raises the usual length: nothing was closed.
 - **Measured:** with 30 hostile members beside 300, a worker grew from 231 to 308 MiB, and without the fix from 229 to 403 (one run of 15 s each, on a busy machine).
   The disconnected members sent their messages again, 1.3 GB in all.
-- **Cost:** if nine members have nearly sent 4 MiB each before a tenth have announced such a length, one reconnects and sends again. That can happen only in the first such round since the replica's start.
+- **Cost:** if nine members have nearly sent 4 MiB each before a tenth have announced such a length, one reconnects and sends again. It [also happened in later rounds](honest-uploads-were-evicted.md), and now needs updates that precede the first such round since the worker's start.
 - **Left:** a subscribed member can hold two complete updates of a future version, which is 8 MiB per model.
 - **Tests:** `tests/transport/test_long_messages.py`. It replaces an expected failure in which all twenty members were hostile, which no limit can tell from a large job.
+  An independent model tester found the new test as strict: it has the same twenty senders and the same bound.

@@ -4,8 +4,9 @@ Invariant: in one process, the bytes by which those messages exceed the usual le
 `MAX_EXCESS_BYTES`. Above that, the connection with the oldest such message is closed.
 
 Honest members of a job send updates of about one length, and announce it before they get credit.
-The usual length is twice the longest that more members have announced than can be hostile. So a job
-with large updates raises it before they arrive, and hostile members cannot.
+The usual length is twice the longest that a round has requested, or that more members have
+announced than can be hostile. The latter covers updates that precede their round. So a job with
+large updates raises it before they arrive, and hostile members cannot.
 """
 
 import ctypes
@@ -28,7 +29,7 @@ class MessageLengths(ctypes.Structure):
 class LongMessages:
     def __init__(self, lengths: MessageLengths) -> None:
         self._lengths = lengths.byte_counts
-        self._usual_bytes = INITIAL_WINDOW_BYTES  # Computed again when the limit is reached.
+        self._usual_bytes = INITIAL_WINDOW_BYTES
         self._excess_bytes: dict[Close, int] = {}  # Oldest first.
         self._total_bytes = 0
 
@@ -45,15 +46,16 @@ class LongMessages:
         self._total_bytes += excess_bytes - self._excess_bytes.get(close, 0)
         self._excess_bytes[close] = excess_bytes
         if self._total_bytes > MAX_EXCESS_BYTES:
-            self._update_usual_length()
+            lengths = sorted(filter(None, self._lengths[:]), reverse=True)
+            self.expect_length(lengths[int(MAX_HOSTILE_SHARE * len(lengths))])
         while self._total_bytes > MAX_EXCESS_BYTES:
             next(iter(self._excess_bytes))(
                 f"too many members have an unfinished message of over {self._usual_bytes} bytes"
             )
 
-    def _update_usual_length(self) -> None:
-        lengths = sorted(filter(None, self._lengths[:]), reverse=True)
-        usual_bytes = 2 * lengths[int(MAX_HOSTILE_SHARE * len(lengths))]
+    def expect_length(self, byte_count: int) -> None:
+        """Honest members send messages of about `byte_count` bytes."""
+        usual_bytes = 2 * byte_count
         if (gained_bytes := usual_bytes - self._usual_bytes) > 0:
             self._usual_bytes = usual_bytes
             self._excess_bytes = {

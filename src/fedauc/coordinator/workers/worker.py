@@ -34,19 +34,26 @@ from fedauc.protocol.member_messages import (
     parse_model_path,
 )
 from fedauc.replication.contract.generation import INITIAL_DIGEST, Generation
-from fedauc.rounds.messages.worker_messages import CoordinatorMessage, SetRoster, WorkerMessage
+from fedauc.rounds.messages.role_messages import StartRound
+from fedauc.rounds.messages.worker_messages import (
+    CoordinatorMessage,
+    OpenRound,
+    SetRoster,
+    WorkerMessage,
+)
 from fedauc.rounds.worker.member_link import MemberLink, ProtocolError
 from fedauc.rounds.worker.model_worker import ModelWorker
 from fedauc.rounds.worker.state_machine import WorkerStateMachine
 from fedauc.timeouts import TIMEOUTS
 from fedauc.training.engine import TrainingEngine
 from fedauc.transport.endpoints import Connection, Limits, RefusedError, serve
-from fedauc.transport.link import open_link
+from fedauc.transport.link import Link, open_link
 from fedauc.transport.protocol_headers import read_release
 
 logger = logging.getLogger(__name__)
 
 FLUSH_DELAY_SECONDS = 0.012
+RING_VALUE_BYTES = 4
 REVOKED_SERVER_REASON = "the certificate of this server is revoked"
 # The state machine limits messages per model. This rate bounds pings and repeated subscriptions.
 MEMBER_LIMITS = Limits(
@@ -68,8 +75,8 @@ class WorkerHeartbeat(msgspec.Struct, tag=True, frozen=True, array_like=True):
 
 
 class Worker:
-    def __init__(self, config: ServerConfig, generation: Generation | None = None) -> None:
-        self._config, self._generation = config, generation
+    def __init__(self, config: ServerConfig, generation: Generation | None, link: Link) -> None:
+        self._config, self._generation, self._link = config, generation, link
         self._channel = Channel(self._handle_frames, on_close=lambda: os._exit(0))
         self._tasks = WorkerTasks(
             self._send_message, lambda name: self._state_machine.get_model(name)
@@ -83,7 +90,7 @@ class Worker:
         self._member_indexes: dict[str, int] = {}
         self._flush_timer: asyncio.TimerHandle | None = None
 
-    async def run(self, channel_socket: socket.socket, link_descriptor: int) -> None:
+    async def run(self, channel_socket: socket.socket) -> None:
         config, generation = self._config, self._generation
         if generation:
             config.credentials.pin.observe_generation(generation)
@@ -95,7 +102,7 @@ class Worker:
             MEMBER_LIMITS,
             self._accept_connection,
             reuse_port=True,
-            link=open_link(link_descriptor, config.get_worker_count(), serves_members=True),
+            link=self._link,
             generation_digest=generation.digest if generation else INITIAL_DIGEST,
         )
         server.on_refusal = self._report_contact
@@ -183,6 +190,9 @@ class Worker:
                 _report_failure(self._state_machine.get_model(message.model_name), error)
             if isinstance(message, SetRoster):
                 self._set_roster(message)
+            elif isinstance(message, OpenRound | StartRound):
+                value_count = 2 * message.vectors.get_matrix().shape[1]  # Of both classes.
+                self._link.long_messages.expect_length(RING_VALUE_BYTES * value_count)
         self._schedule_flush()
 
     def _deliver_renewals(self, certificates: dict[str, bytes]) -> None:
@@ -225,7 +235,8 @@ def run_worker(
     async def main() -> None:
         start_threads(config.get_worker_count())
         try:
-            await Worker(config, generation).run(channel_socket, link_descriptor)
+            link = open_link(link_descriptor, config.get_worker_count(), serves_members=True)
+            await Worker(config, generation, link).run(channel_socket)
         except Exception as error:
             report_exception(error)  # Closing the event loop closes the channel, which exits.
             raise
