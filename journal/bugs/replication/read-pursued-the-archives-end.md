@@ -7,3 +7,4 @@
 - **Rejected:** asking only for that one. Every read would then wait for pending entries, also while the archive refuses writes.
 - **Cost:** such a read waits for all of the leader's pending entries.
 - **Test:** `test_read_needs_few_requests_while_the_leader_writes`. It replaces an expected failure whose leader had no log, and allows two requests instead of three.
+  An independent model tester found it as strict. With SeaweedFS behind 2 s per request, a job's status took 4 to 6 s.

@@ -19,3 +19,5 @@
 - **Tests:** the last five of `tests/rounds/leader/test_counted_members.py`. The weights test has random multipliers in three openings, and the history checker compares each opened count with its announcement.
   It replaces an expected failure that required equal weights although a member sent a reversed, thirtyfold update. That repetition now stays closed, which another test requires.
   `tests/masking/test_repeated_classes.py` repeats sums of up to 300 members under other groups and suspects. It also passed with 3,000 seeds.
+- **Checked** by an independent model tester, who found the replaced tests as strict. On real processes with uneven members, 16 jobs had a fault at an announcement, and none skipped a fold.
+  Two upgrades from 0.5.0 during a count each skipped one.

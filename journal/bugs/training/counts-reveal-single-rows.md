@@ -56,3 +56,5 @@ So the noise hides an attacker little more. The first attack exceeded the margin
 **Tests:** the last two of `tests/training/contract/test_histogram_noise.py`. The first fails without the rule.
 It first landed failing, with an AUC of .754 against the limit of .75: the expected failure's statistic had only 16 buckets with one row, and so an error of about .07.
 Both tests now use the errors of all 61,216 buckets with at most one row, with the same limit.
+An independent model tester found that as strict. On three other seeds, the new statistic was .970 without the rule and .642 with it, and the old one .984 and .659. One row added a mean count of 1.0.
+In a real job with 490,000 fraud rows, members of 0.5.0 added the raised noise like the others.

@@ -16,3 +16,4 @@
   and nothing in an update changes that factor. `test_member_gains_no_weight_by_any_choice_of_terms_and_formats` covers it. Only a stage's first due round comes early.
 - **Tests:** `test_member_can_decrypt_only_its_own_exemption`, which fails with pad bits of 0, and `test_assignments_reveal_neither_the_secret_nor_the_id_from_which_it_derives`.
   The decoder of 0.5.0 accepted the new plan. A staged job of 200 members on real processes rotated, lost its leader, and had no violation in its audit.
+- **Checked** by an independent model tester: a job of 120 members, 30 of them of 0.5.0, rotated and finished through three failovers. Twelve more changed their release during it, half in each direction.

@@ -25,6 +25,8 @@ So a dial after a closed or refused connection sends no probe. The storm after a
 
 **A first dial** had no watchdog either, so a member that started during such a fault waited 20 s. It now has one. Members start
 one by one, and the rule in the table's last three rows was no worse than none in a storm. It repeats a dial at most once.
+An independent model tester started 488 members at once during a job. At 1.5 Mbit/s, the last one connected after 33, 30 and 30 s, and without that watchdog after 37, 35 and 32 s.
+At 3 Mbit/s, one pair of runs had 16 s against 8 s, with equal medians.
 
 **Cost.** A server that hangs receives up to four probes per dial.
 
