@@ -7,3 +7,4 @@
 - **A first fix** replaced `may_have_renamed_directory` with a constant in that module's tests. An independent model tester found that **less strict than before**:
   with that function changed to return True, every submission read its table twice, and this module and `tests/client/jobs/test_upload.py` still passed.
 - **Fix.** The tests run the real function, and hide only the times of the directories that other processes share. The same change of the function now fails 8 of the module's 9 tests.
+  Another independent model tester repeated that change, and found the fixture as strict as the tests before the first fix.

@@ -47,3 +47,12 @@ to 0.7% each, and they had 2.5%. So does a job whose limited holders need a `min
 - **Tests.** `test_gains_of_many_oversized_batches_share_one_tolerance` and `test_members_without_ceilings_do_not_take_a_class_together`.
 - **Cost.** That job now fails, and asks for ceilings. So does the job of the row "No tolerance" above, whose 300 members gained 0.24 together.
   No sum can serve them: it needs 32 rows of about equal weight, and only 20 rows may have that weight.
+
+## A weight limit just above one row
+
+- **Found by** an independent model tester, as a regression of the previous fix.
+- **Symptom.** Members with ceilings held 110 fraud rows, and 250 others five each. No round took a step, although the job had finished before.
+- **Cause.** The others' limit of 1.1 rows was rounded up to a batch of 2. Those rows are still too light for the sum. This affects 101 to 133 enrolled rows.
+- **Fix.** A batch limit is at most 1.5 times the weight limit, and at least 1.
+- **Test.** `test_weight_limit_just_above_one_row_opens_the_class`.
+- **What remains.** Below about 67 enrolled rows, even one row is too light. Of 913 random consortia with ceilings for only some members, 35 still fail that finished before the previous fix.

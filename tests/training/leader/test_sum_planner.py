@@ -79,6 +79,16 @@ def test_members_without_ceilings_do_not_take_a_class_together(monkeypatch):
             assert result.trace.opened.aggregate.coefficients[1:, 0].sum() <= 0.51
 
 
+@pytest.mark.parametrize("enrolled_count", [101, 115])
+def test_weight_limit_just_above_one_row_opens_the_class(enrolled_count, monkeypatch):
+    """In batches of two, the rows of the members without ceilings would be too light."""
+    counts = enrolled_count, 4000
+    monkeypatch.setattr("testing.in_process.compute_row_ceilings", {counts: counts}.get)
+    results = run_rounds(create_consortium([counts] + [(5, 40)] * 250), TrainingSettings())
+    *_, result = islice(results, 2)
+    assert result.trace.opened.aggregate.coefficients[0, 0] == pytest.approx(1 / 3.5, abs=0.03)
+
+
 def test_excluded_member_does_not_give_its_accomplice_the_sum():
     counts, weights = np.array([500] + [34] * 9), np.array([76.5] + [34] * 9)
     assert compute_fraud_shares(counts, weights, np.arange(10) != 1, 300)[0] <= 76.5 / 348.5

@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.masking.plan import MAX_SMALL_BATCH_RATIO
 from fedauc.screening.admission import (
     compute_depleted_weights,
     compute_unenrolled_limits,
@@ -99,9 +100,14 @@ class Participation:
         return np.asarray(has_holders & (largest > DOMINANCE_RATIO * others))
 
     def compute_batch_limits(self) -> NDArray[np.int64]:
-        """Return the weight limits of a member without ceilings, as batch sizes."""
-        limits = compute_unenrolled_limits(self.get_declared_rows()[1], self._row_ceilings)
-        return np.asarray(np.ceil(limits).clip(max=MAX_BATCH_ROWS), np.int64)
+        """Return the weight limits of a member without ceilings, as batch sizes.
+
+        A limit is rounded up, unless that makes the rows so light that the sum could stay closed.
+        """
+        row_counts = self.get_declared_rows()[1]
+        limits = np.array(compute_unenrolled_limits(row_counts, self._row_ceilings))
+        sizes = np.minimum(np.ceil(limits), np.floor(MAX_SMALL_BATCH_RATIO * limits))
+        return np.asarray(sizes.clip(1, MAX_BATCH_ROWS), np.int64)
 
     def record_multipliers(
         self, member_indexes: NDArray[np.int64], multipliers: NDArray[np.float64]
