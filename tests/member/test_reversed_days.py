@@ -27,6 +27,19 @@ def test_reversed_days_are_left_out_unless_they_are_allowed(tmp_path, name, seed
     assert bank.count_excluded_rows(tables) == 0
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_negated_day_of_a_heavy_tailed_column_is_left_out(tmp_path, seed):
+    def draw_amounts(sign):
+        return lambda columns: {
+            "amount": sign * bank.generator.lognormal(4, 4, len(columns["label"]))
+        }
+
+    bank = WindowBank(tmp_path, seed, day_count=0)
+    bank.fit_spec(draw_amounts(1))
+    tables = {f"day-{day}": bank.draw_table(draw_amounts(1 - 2 * (day == 2))) for day in range(14)}
+    assert bank.count_excluded_rows(tables) == ROW_COUNT
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_refunds_cases_and_attacks_are_used(tmp_path, seed):
     def add_attack(columns):

@@ -83,12 +83,12 @@ def changes_gradually(suspects: Collection[Partition], values: Mapping[Partition
 
     `values` has one column's fields of each partition's legitimate rows.
     """
-    means, suspect_days = defaultdict(list), {parse_day(item.path) for item in suspects}
+    medians, suspect_days = defaultdict(list), {parse_day(item.path) for item in suspects}
     for item, fields in values.items():
-        if (day := parse_day(item.path)) and np.isfinite(mean := fields[QUANTILES].mean()):
-            means[day].append(mean)
-    days = sorted(means)
-    changes = abs(np.diff([np.median(means[day]) for day in days]))
+        if (day := parse_day(item.path)) and np.isfinite(median := np.median(fields[QUANTILES])):
+            medians[day].append(median)
+    days = sorted(medians)
+    changes = abs(np.diff([np.median(medians[day]) for day in days]))
     is_boundary = np.diff([day in suspect_days for day in days])
     if is_boundary.all() or not is_boundary.any():
         return False

@@ -33,7 +33,7 @@ MIN_VALUE_SHARE = 1 / MAX_VALUE_HASH_COUNT  # About one day of a quarter.
 MIN_VALUE_ROW_COUNT = 10  # Of the newest rows. Smaller counts reach `MIN_SHARE_FACTOR` by chance.
 MIN_SHARE_FACTOR = 2.0  # Between a recent value's shares of the newest rows and of all.
 MIN_DAY_COUNT = 8  # In fewer days, a weekday looks like a new value.
-MAX_DAY_COUNT = 400  # A longer range is that of the dates of accounts or cards.
+MAX_DAY_COUNT = 400  # Of the central 90% of the rows. The dates of accounts or cards span more.
 MIN_DAILY_ROW_COUNT = 30
 
 Days = NDArray[np.int32]
@@ -48,7 +48,8 @@ def list_recent_findings(holdout: Holdout, promoted: FeatureSpec | None) -> list
     earlier = {normalize_column_name(f.column): f for f in (promoted.features if promoted else ())}
     all_inputs = list_optional_inputs(replace(spec, optional_columns=tuple(spec.column_names)))
     encoded, findings = holdout.encode_rows(rows), []
-    has_usable_days = days is not None and _has_usable_range(days)
+    if days is not None and np.ptp(np.quantile(days, [0.05, 0.95])) >= MAX_DAY_COUNT:
+        days = None
     for feature, inputs in zip(spec.features, all_inputs, strict=True):
         parent, block = (
             earlier.get(normalize_column_name(feature.column)),
@@ -57,10 +58,10 @@ def list_recent_findings(holdout: Holdout, promoted: FeatureSpec | None) -> list
         found: list[DataFinding] = []
         if _has_many_missing_values(spec, feature) and (is_newest is not None or parent is None):
             found += _check_presence(feature.column, ~inputs.find_missing_rows(encoded), is_newest)
-        if days is not None and is_newest is not None and has_usable_days:
+        if days is not None and is_newest is not None and np.ptp(days) + 1 >= MIN_DAY_COUNT:
             found += _check_newest_values(feature.column, block, days, is_newest)
         elif isinstance(feature, CategoricalFeature) and isinstance(parent, CategoricalFeature):
-            found += _check_new_categories(feature, parent, block)
+            found += _check_new_categories(feature, parent, block, days)
         findings += found[:1]
     return findings
 
@@ -89,11 +90,6 @@ def _sample_rows(holdout: Holdout) -> tuple[NDArray[np.intp], Days | None]:
 
 def _mark_newest_rows(days: Days) -> Mask:
     return np.asarray(days >= np.sort(days)[-MIN_NEWEST_ROW_COUNT:][0])
-
-
-def _has_usable_range(days: Days) -> bool:
-    first_day, last_day = np.quantile(days, [0.05, 0.95])  # A few dates may be placeholders.
-    return bool(np.ptp(days) + 1 >= MIN_DAY_COUNT and last_day - first_day < MAX_DAY_COUNT)
 
 
 def _has_many_missing_values(spec: FeatureSpec, feature: Feature) -> bool:
@@ -161,12 +157,15 @@ def _is_periodic(has_value: Mask, days: Days, newest_share: float) -> bool:
 
 
 def _check_new_categories(
-    feature: CategoricalFeature, parent: CategoricalFeature, block: FloatArray
+    feature: CategoricalFeature, parent: CategoricalFeature, block: FloatArray, days: Days | None
 ) -> Iterator[DataFinding]:
     matcher, listed_count = parent.get_matcher(), len(parent.categories + parent.lookup_values)
     indicators = block[:, bool(feature.quantity) :][:, : len(feature.categories)]
     indexes = np.fromiter(map(matcher.find_index, feature.categories), np.int64)
     is_new = (indexes < 0) | (indexes >= listed_count)
+    if days is not None:  # Late labels do not bias a category that the older days have too.
+        newest_shares = indicators[_mark_newest_rows(days)].mean(axis=0)
+        is_new &= newest_shares >= MIN_SHARE_FACTOR * indicators.mean(axis=0)
     has_value = indicators[:, (indicators.mean(axis=0) >= MIN_VALUE_SHARE) & is_new].any(axis=1)
     if has_value.any():
         text = f"{has_value.mean():.0%} of the rows have categories that the promoted model lacks"
