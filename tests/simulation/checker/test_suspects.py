@@ -53,6 +53,20 @@ def test_suspect_needs_a_cause(monkeypatch):
     assert history.list_violations() == [expected]
 
 
+@pytest.mark.parametrize("rule_count", [None, 0])
+def test_norm_of_a_boosting_sum_can_make_all_members_suspects(rule_count):
+    history, suspects = record_history(), list(range(len(ROW_COUNTS)))
+    validation = Validation(
+        auc=0.9, selected_version=0, is_step_rejected=False, reference_positive_count=100
+    )
+    record = history.find_record(version=1)
+    history.replace_snapshot(
+        record, validation=validation, suspects=suspects, rule_count=rule_count
+    )
+    violation = f"coefficients: version 1 has the suspects {suspects} without a cause"
+    assert (violation in history.list_violations()) == (rule_count is None)
+
+
 def test_member_without_weight_must_become_a_suspect():
     history, multipliers = record_history(), bytes([16, 16, 16, 1, 16, 16])
     history.replace_snapshot(history.find_record(version=1), multipliers=multipliers)

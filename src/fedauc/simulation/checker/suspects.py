@@ -100,8 +100,9 @@ def find_suspect_violation(
         is_required |= find_group_suspects(is_small, MIN_VOIDED_SHARE + SHARE_TOLERANCE)
     indexes = np.array([update.member_index for update in record.updates])
     is_suspect = np.isin(indexes, snapshot.suspects)
-    # An empty sum makes all members suspects. So can its norm, in a job without reference rows.
-    if is_suspect.all() and (snapshot.validation is None or not levels.any()):
+    # An empty sum makes all members suspects. So can its norm, in boosting or without a reference.
+    has_norm_limit = snapshot.validation is None or snapshot.rule_count is not None
+    if is_suspect.all() and (has_norm_limit or not levels.any()):
         return None
     if (is_required & ~is_suspect).any():
         return f"lacks the suspects {indexes[is_required & ~is_suspect].tolist()}"
