@@ -114,7 +114,8 @@ def test_file_without_a_date_is_left_out_if_it_is_inverted_but_not_if_it_has_cas
     bank = WindowBank(tmp_path, seed, day_count=0)
     tables = {f"part-{index}": bank.draw_table() for index in range(5)}
     tables["remainder"] = bank.draw_table(row_count=1 + 5 * seed, fraud_count=0)
-    assert bank.count_excluded_rows(tables | {"cases": bank.draw_table(create_cases)}) == 0
+    for name in "cases", "cases-2026-03-31":
+        assert bank.count_excluded_rows(tables | {name: bank.draw_table(create_cases)}) == 0
     inverted = bank.draw_table(REVERSALS["label_excess"])
     assert bank.count_excluded_rows(tables | {"part-5": inverted}) == ROW_COUNT
 

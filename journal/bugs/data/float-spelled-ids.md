@@ -15,3 +15,6 @@
 - **Cost:** A text ID takes 317 ns in place of 229, and a UUID 462 in place of 283 (the least CPU time of five runs on
   500,000 IDs). A member with an `id_column` reads its files once more.
 - **Test:** `tests/data/encoding/test_float_ids.py` and `tests/member/test_trained_rows.py`.
+- **Still open:** with `has_member_rows = true` and a split by such IDs, a member with another spelling trains on half of the report's legitimate rows.
+  The filter keeps out its fraud rows. No fix was tried. An independent model tester found that the replaced test exempts this case, and added an expected failure.
+  In the other cases, that test is as strict as the earlier one, and no report row trained with four spellings on each side.

@@ -12,3 +12,5 @@
 - **Cost.** A member of such a job needs the system's time zone database. Without it, its files are refused with that reason.
 - **Tests.** `test_table_with_a_named_zone_reserves_the_same_rows_of_a_member_in_any_zone`, `test_every_instant_has_its_day_in_the_time_zone`,
   `test_no_member_trains_on_the_report_of_a_table_with_several_zones`, `test_warm_chain_reports_no_day_that_members_trained_on_in_an_earlier_zone`.
+- **Checked** by an independent model tester: the replaced tests are as strict for the intended parts. With tables of Auckland, Kolkata and Los Angeles, no member trained on a report row.
+  For Auckland, the report shrank from 25% of the rows to 11%.

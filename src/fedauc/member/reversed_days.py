@@ -107,16 +107,21 @@ def check_inverted_labels(entries: Sequence[CacheEntry]) -> Iterator[PartitionFi
     ]
     if not (candidates and others):
         return
-    suspects = {
-        item.partition
+    suspects = [
+        item
         for item, positions in zip(candidates, _locate_classes(candidates, others), strict=True)
         if positions[0] < MAX_FRAUD_POSITION and positions[1] > MIN_LEGITIMATE_POSITION
-        if parse_day(item.partition.path)
-        # If the classes are alike, their positions are sampling error.
-        or (_has_legitimate_values(item, others) and not _has_legitimate_values(item, [item]))
+    ]
+    # Only these are compared with undated files. Equal classes have positions by sampling error.
+    confirmed = {
+        item.partition
+        for item in suspects
+        if _has_legitimate_values(item, others) and not _has_legitimate_values(item, [item])
     }
     partitions = [entry.partition for entry in entries]
-    if found := select_whole_days(suspects, partitions, includes_undated=True):
+    found = select_whole_days({item.partition for item in suspects}, partitions)
+    found += select_whole_days(confirmed, partitions, includes_undated=True)
+    if found := list(dict.fromkeys(found)):
         text = "a day's labels are inverted: each class resembles the other class of the other days"
         yield PartitionFinding(DataFinding(kind="label_excess", text=text, is_fault=True), found)
 
