@@ -12,7 +12,6 @@ from fedauc.screening.findings import EVIDENCE_KEY
 from fedauc.screening.histograms import INHERITED_KEY, screen_histograms
 from fedauc.screening.interface import CELLS, LEAVES, MASS_INDEX, SUPPORT
 from fedauc.screening.messages import UPDATE_DTYPE, ScreeningRequest, StepSummary
-from fedauc.screening.pattern_allowance import ALLOWANCE_KEY
 
 MEMBER_COUNT, HOSTILE_COUNT, ROUND_COUNT = 100, 6, 60
 VECTOR_COUNT = MASS_INDEX + 1
@@ -52,8 +51,9 @@ def screen_rounds(seed, draw_offsets=None, part=CELLS, hostile_share=0.15, drift
     shares[:HOSTILE_COUNT] = hostile_share / HOSTILE_COUNT
     updates["class_weights"] = 100_000 * shares[:, None]
     updates["group_indexes"] = np.arange(2 * MEMBER_COUNT).reshape(-1, 2)
-    keys = "gradients", "noise", EVIDENCE_KEY, INHERITED_KEY, ALLOWANCE_KEY, *CORRELATION_PARTS
+    keys = "gradients", "noise", EVIDENCE_KEY, INHERITED_KEY, *CORRELATION_PARTS
     penalties, multipliers, net_offsets = dict.fromkeys(keys, bytes(MEMBER_COUNT)), [], []
+    spent_units = 0
     for round_index in range(ROUND_COUNT):
         rows = 0.3 * generator.normal(size=VECTOR_COUNT)
         rows = rows + MEMBER_DEVIATION * generator.normal(size=(MEMBER_COUNT, 2, VECTOR_COUNT))
@@ -71,9 +71,10 @@ def screen_rounds(seed, draw_offsets=None, part=CELLS, hostile_share=0.15, drift
         products[:, 0] += offsets
         step = StepSummary(step_products.tolist(), STEP_DEVIATION)
         request = ScreeningRequest(updates.tobytes(), penalties, None, False, True, step)
+        request.allowance_units = spent_units
         reply = screen_histograms(request, products)
         assert not (reply.reasons and draw_offsets is None)
-        penalties = reply.penalties
+        penalties, spent_units = reply.penalties, spent_units + reply.allowance_units
         multipliers.append(np.frombuffer(reply.multipliers, np.uint8) / 16)
         net_offsets.append([shares @ offsets[:, part], multipliers[-1] * shares @ offsets[:, part]])
     return np.array(multipliers), np.sqrt(np.square(net_offsets)[10:].mean(axis=(0, 2)))

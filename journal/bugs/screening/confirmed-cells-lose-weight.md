@@ -7,3 +7,4 @@
 - **Result.** The simulated holder keeps over three quarters of its weight on five seeds, and under a fifth if the step rows lack its cells.
 - **Not shown in a whole job.** In four jobs whose reference had a pattern of about 2% to 9% of the fraud rows, the holder kept 99% or more of its weight before this fix too.
 - **Test.** `test_member_keeps_its_weight_only_if_the_step_rows_have_its_unusual_cells`.
+  An independent model tester compared it with the expected failure that it replaces. It has the same products, a higher limit on the mean weight instead of the last one, and a control.

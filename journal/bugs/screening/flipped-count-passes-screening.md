@@ -60,3 +60,4 @@ These are single runs in process, in which member 1 of the test's 20 attacks wit
 
 - **Left.** An equal offset in all three folds leaves none to prefer, so only screening limits it.
 - **Tests:** `tests/trees/test_flipped_counts.py`, and `test_false_folds_cost_no_more_than_skipped_ones` with four kinds of false table in one or two folds. It replaces the test of the overlap.
+  An independent model tester found it as strict. Its cases lack the old test's scaled folds, so that tester ran shares of 0, 0.2 and 0.9 on eight seeds. None was more than .0001 below a skipped fold.

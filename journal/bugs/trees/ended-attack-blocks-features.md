@@ -25,7 +25,7 @@ It is fixed for attacks that the missing members could not hold.
 
 - **Cost:** the rules can learn the absence of a member with under 5% of the fraud rows. That was not measured.
 - **Left:** the second row, whose attack is about twice the absent member's share. A smaller one gives the same sums and step rows as an absent member that holds it, so no test can separate those two.
-- **Tests:** `test_attack_that_only_the_table_has_blocks_no_feature` now asserts that no column is blocked. It compared the rule counts with and without the member, which a block in both jobs satisfied.
+- **Tests:** `test_attack_that_only_the_table_has_blocks_no_feature` now asserts that no column is blocked. It compared the rule counts with and without the member, which a block in both jobs satisfied. An independent model tester read both, and found the new one stricter.
   `test_attack_at_a_safe_merchant_that_only_the_step_rows_have_removes_no_column` covers the counts. The remainder is `test_attack_of_an_absent_members_size_blocks_no_feature`, an expected failure.
 
 ## Larger attacks, and weaker rates

@@ -30,7 +30,7 @@ from fedauc.screening.interface import CELLS, MULTIPLIER_DENOMINATOR, SUPPORT
 from fedauc.screening.messages import UPDATE_DTYPE, ScreeningReply, ScreeningRequest
 from fedauc.screening.noise import NoiseScreen
 from fedauc.screening.norm import NormScreen
-from fedauc.screening.pattern_allowance import ALLOWANCE_KEY, select_exempt_update
+from fedauc.screening.pattern_allowance import select_exempt_update
 from fedauc.screening.vectors import TINY
 
 # Of the 16ths of each member's weight that the network stage removed, among the penalties.
@@ -68,12 +68,11 @@ def screen_histograms(request: ScreeningRequest, products: Vector) -> ScreeningR
     if NoiseScreen.name in states:
         multipliers *= compute_alignment_factors(states[NoiseScreen.name])
     terms = _measure_terms(updates, products, multipliers)
-    inputs, is_exempt = None, np.zeros(len(updates), np.bool_)
+    inputs, is_exempt, cost_units = None, np.zeros(len(updates), np.bool_), 0
     if request.step and CORRELATION_PARTS.keys() <= states.keys():
         class_weights = updates["class_weights"]
         inputs = CorrelationInputs(products, class_weights, terms.typical_norms, request.step)
-    if inputs and ALLOWANCE_KEY in states:
-        is_exempt = select_exempt_update(states[ALLOWANCE_KEY], inputs, multipliers)
+        is_exempt, cost_units = select_exempt_update(request.allowance_units, inputs, multipliers)
     if NormScreen.name in states:
         ratios = _compute_ratios(terms, True)
         ratios[is_exempt, -1] = 0
@@ -103,9 +102,8 @@ def screen_histograms(request: ScreeningRequest, products: Vector) -> ScreeningR
         oppositions = terms.supports @ (-1, 1) / (np.hypot(*terms.limits[..., -1].T) + TINY)
         arguments = products[..., CELLS], weights, terms.typical_norms[..., 0], oppositions
         record_alignments(states[NoiseScreen.name], *arguments, confirmed_shares)
-    return ScreeningReply(
-        numerators.tobytes(), {key: row.tobytes() for key, row in states.items()}, reasons
-    )
+    penalties = {key: row.tobytes() for key, row in states.items()}
+    return ScreeningReply(numerators.tobytes(), penalties, reasons, allowance_units=cost_units)
 
 
 def _compute_ratios(terms: Terms, is_counted: NDArray[np.bool_] | bool) -> Vector:
