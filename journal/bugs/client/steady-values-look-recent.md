@@ -6,8 +6,10 @@
 - **Causes:** the newest rows of an incomplete day have only its first hours. And any date column gave the days, so new accounts were the newest rows.
 - **Fix:** a value's rows are compared with a usual day's row count, of which an incomplete day has no larger share. The days before the last are measured too, so
   that a release of several days is still found. Dates whose central 90% span 400 days or more show no recent values.
+- **The same mistake elsewhere:** a column that only the night's rows have was taken for a new one. In a split by day, that was older than the fix. Its rows are now counted in the same way.
+- **Failed:** comparing the days before the last with a usual row count too. A weekend with half as many rows then hid a release of five days.
 - **Rejected without a run:** adding the previous day to an incomplete one. That hides a release that only the incomplete day has.
 - **Left:** the dates of accounts that are all under 400 days old, and a holiday on the last day whose risk is truly three times the usual one. One `fedauc promote` settles each.
-  The check of a column's presence is unchanged.
+- **Results:** of 192 generated new values and columns, the same are found as before this fix.
 - **Cost:** a table of transactions over more than 400 days is checked as one without a timestamp.
-- **Tests:** `test_hours_of_an_incomplete_day_are_not_recent` and `test_values_of_new_accounts_are_not_recent`.
+- **Tests:** `test_hours_of_an_incomplete_day_are_not_recent`, `test_column_of_an_incomplete_days_hours_is_not_recent` and `test_values_of_new_accounts_are_not_recent`.

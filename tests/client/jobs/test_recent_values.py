@@ -78,6 +78,24 @@ def test_hours_of_an_incomplete_day_are_not_recent(tmp_path, split, end_hour, re
 
 
 @pytest.mark.parametrize("split", SPLITS)
+@pytest.mark.parametrize("new_day_count", [1, 3, 6])
+def test_column_of_an_incomplete_days_hours_is_not_recent(tmp_path, split, new_day_count):
+    table = create_window(0, 10, 1500)
+    hours = (table["event_time"].to_numpy() - FIRST_DAY) // np.timedelta64(1, "h")
+    for name, has_value in ("night", hours % 24 < 7), ("new", hours // 24 >= 10 - new_day_count):
+        table = set_column(table, name, np.where(has_value, table["x0"], np.nan))
+    holdout = read_table(tmp_path, table.filter(hours < 9 * 24 + 7), **SPLITS[split])
+    assert [item.column for item in list_recent_findings(holdout, None)] == ["new"]
+
+
+def test_release_is_found_if_the_table_ends_with_a_weekend_of_fewer_rows(tmp_path):
+    table = set_column(create_window(0, 14, 1000), "app", np.repeat(["v8", "v9"], [9000, 5000]))
+    table = table.take(np.r_[:12_000, 12_000:14_000:2])
+    findings = list_recent_findings(read_table(tmp_path, table), None)
+    assert [item.column for item in findings] == ["app"]
+
+
+@pytest.mark.parametrize("split", SPLITS)
 @pytest.mark.parametrize("has_event_time", [False, True])
 def test_values_of_new_accounts_are_not_recent(tmp_path, split, has_event_time):
     table = create_window(0, 1, 5000)

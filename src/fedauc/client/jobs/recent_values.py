@@ -32,6 +32,7 @@ SAMPLE_ROW_COUNT, MIN_NEWEST_ROW_COUNT = 16_384, 256  # Legitimate rows.
 MIN_VALUE_SHARE = 1 / MAX_VALUE_HASH_COUNT  # About one day of a quarter.
 MIN_VALUE_ROW_COUNT = 10  # Of the newest rows. Smaller counts reach `MIN_SHARE_FACTOR` by chance.
 MIN_SHARE_FACTOR = 2.0  # Between a recent value's shares of the newest rows and of all.
+MIN_PRESENCE_FACTOR = 1 / (1 - MIN_SHARE_INCREASE)  # The least that such an increase implies.
 MIN_DAY_COUNT = 8  # In fewer days, a weekday looks like a new value.
 MAX_DAY_COUNT = 400  # Of the central 90% of the rows. The dates of accounts or cards span more.
 MIN_DAILY_ROW_COUNT = 30
@@ -42,26 +43,25 @@ Days = NDArray[np.int32]
 def list_recent_findings(holdout: Holdout, promoted: FeatureSpec | None) -> list[DataFinding]:
     """`holdout` must have the job's final spec, because `value_hashes` depend on the encoding."""
     spec, (rows, days) = holdout.spec, _sample_rows(holdout)
-    is_newest = None if days is None else _mark_newest_rows(days)
-    if is_newest is None and promoted is None:
+    if days is None and promoted is None:
         return []
     earlier = {normalize_column_name(f.column): f for f in (promoted.features if promoted else ())}
     all_inputs = list_optional_inputs(replace(spec, optional_columns=tuple(spec.column_names)))
     encoded, findings = holdout.encode_rows(rows), []
-    if days is not None and np.ptp(np.quantile(days, [0.05, 0.95])) >= MAX_DAY_COUNT:
-        days = None
+    is_long = days is not None and np.ptp(np.quantile(days, [0.05, 0.95])) >= MAX_DAY_COUNT
+    value_days = None if is_long else days
     for feature, inputs in zip(spec.features, all_inputs, strict=True):
         parent, block = (
             earlier.get(normalize_column_name(feature.column)),
             inputs.get_block(encoded),
         )
         found: list[DataFinding] = []
-        if _has_many_missing_values(spec, feature) and (is_newest is not None or parent is None):
-            found += _check_presence(feature.column, ~inputs.find_missing_rows(encoded), is_newest)
-        if days is not None and is_newest is not None and np.ptp(days) + 1 >= MIN_DAY_COUNT:
-            found += _check_newest_values(feature.column, block, days, is_newest)
+        if _has_many_missing_values(spec, feature) and (days is not None or parent is None):
+            found += _check_presence(feature.column, ~inputs.find_missing_rows(encoded), days)
+        if value_days is not None and np.ptp(value_days) + 1 >= MIN_DAY_COUNT:
+            found += _check_newest_values(feature.column, block, value_days)
         elif isinstance(feature, CategoricalFeature) and isinstance(parent, CategoricalFeature):
-            found += _check_new_categories(feature, parent, block, days)
+            found += _check_new_categories(feature, parent, block, value_days)
         findings += found[:1]
     return findings
 
@@ -98,23 +98,23 @@ def _has_many_missing_values(spec: FeatureSpec, feature: Feature) -> bool:
     return bool(column and column.shares.get("missing_values", 0) >= MIN_SHARE_INCREASE)
 
 
-def _check_presence(column: str, has_value: Mask, is_newest: Mask | None) -> Iterator[DataFinding]:
-    """Without `is_newest`, the promoted model must lack the column."""
+def _check_presence(column: str, has_value: Mask, days: Days | None) -> Iterator[DataFinding]:
+    """Without `days`, the promoted model must lack the column."""
     share = has_value.mean()
-    if is_newest is None and share >= MIN_VALUE_SHARE:
-        text = f"column {column!r:.200}: it is new, and only {share:.0%} of the rows have a value"
-        yield DataFinding(kind=RECENT_COLUMN, column=column, text=text)
-    elif is_newest is not None and has_value[is_newest].mean() >= share + MIN_SHARE_INCREASE:
-        text = (
-            f"column {column!r:.200}: {has_value[is_newest].mean():.0%} of the newest rows have a "
-            f"value, against {share:.0%} of all"
-        )
-        yield DataFinding(kind=RECENT_COLUMN, column=column, text=text)
+    if days is None:
+        is_recent = share >= MIN_VALUE_SHARE
+        text = f"it is new, and only {share:.0%} of the rows have a value"
+    else:
+        newest_share = has_value[_mark_newest_rows(days)].mean()
+        is_recent = newest_share >= share + MIN_SHARE_INCREASE
+        is_recent &= _compute_daily_shares(has_value[None], days)[0] >= MIN_PRESENCE_FACTOR * share
+        text = f"{newest_share:.0%} of the newest rows have a value, against {share:.0%} of all"
+    if is_recent:
+        yield DataFinding(kind=RECENT_COLUMN, column=column, text=f"column {column!r:.200}: {text}")
 
 
-def _check_newest_values(
-    column: str, block: FloatArray, days: Days, is_newest: Mask
-) -> Iterator[DataFinding]:
+def _check_newest_values(column: str, block: FloatArray, days: Days) -> Iterator[DataFinding]:
+    is_newest = _mark_newest_rows(days)
     values, counts = np.unique_counts(compute_row_hashes(block[is_newest]))
     newest_shares = counts / is_newest.sum()
     is_frequent = (newest_shares >= MIN_VALUE_SHARE) & (counts >= MIN_VALUE_ROW_COUNT)
@@ -122,13 +122,7 @@ def _check_newest_values(
     if newest_shares.sum() < MIN_SHARE_INCREASE:
         return
     matches = compute_row_hashes(block) == values[:, None]
-    # The last day may be incomplete, so the days before it can show a recent value too.
-    is_earlier = days < days.max()
-    daily_shares = np.maximum(
-        _compute_daily_shares(matches, days),
-        _compute_daily_shares(matches[:, is_earlier], days[is_earlier]),
-    )
-    is_recent = daily_shares >= MIN_SHARE_FACTOR * matches.mean(axis=1)
+    is_recent = _compute_daily_shares(matches, days) >= MIN_SHARE_FACTOR * matches.mean(axis=1)
     has_value = matches[is_recent].any(axis=0)
     share, newest_share = has_value.mean(), newest_shares[is_recent].sum()
     if newest_share >= share + MIN_SHARE_INCREASE and not _is_periodic(
@@ -141,11 +135,14 @@ def _check_newest_values(
 def _compute_daily_shares(matches: Mask, days: Days) -> NDArray[np.float64]:
     """Return each value's share of the newest rows, as if they were at least a usual day's.
 
-    An incomplete day has a higher share of some hours or banks, but no more rows of them.
+    An incomplete day has a higher share of some hours or banks, but no more rows of them. The days
+    before the last are complete, so their plain share counts if it is higher.
     """
     is_newest, counts = _mark_newest_rows(days), np.unique_counts(days).counts
-    usual_count = np.median(np.repeat(counts, counts))
-    return np.asarray(matches[:, is_newest].sum(axis=1) / max(is_newest.sum(), usual_count))
+    row_count = max(is_newest.sum(), np.median(np.repeat(counts, counts)))
+    earlier_rows = np.flatnonzero(days < days.max())
+    earlier_shares = matches[:, earlier_rows[_mark_newest_rows(days[earlier_rows])]].mean(axis=1)
+    return np.asarray(np.maximum(matches[:, is_newest].sum(axis=1) / row_count, earlier_shares))
 
 
 def _is_periodic(has_value: Mask, days: Days, newest_share: float) -> bool:
