@@ -14,10 +14,10 @@
 
 ## A constant ETag that looks like a digest
 
-Evaluations and the data checks still took all such objects for one file. An ETag is now the checksum only if one of the listing's first eight objects has another one, or if it is the content's MD5.
+Evaluations and the data checks still took all such objects for one file. An ETag is no longer the checksum if the listing's first eight objects all have it, and their contents differ.
 That takes one or two more HEAD requests per listing that needs a checksum. Verifying every ETag was rejected, because a bucket with SSE-KMS would then be downloaded for each evaluation.
 The test is `test_different_objects_with_one_etag_have_different_checksums`.
 
 **A source of one object keeps its ETag.** The first fix verified that too, and took a checksum of the content if the ETag was no MD5. An independent model tester found that this holds for every object with SSE-KMS.
 Its checksum became the ETag once a second object was added, so the notes no longer had the trained file, and an evaluation counted its unsampled rows. The object was also read twice for each checksum.
-The test is `test_encrypted_object_keeps_its_checksum_when_another_is_added`. A replaced only object under a constant ETag is an expected failure again, in `tests/known_issues/test_object_stores.py`. Its member counts no rows, and says so.
+The test is `test_encrypted_object_keeps_its_checksum_when_another_is_added`. A replaced only object under a constant ETag is an expected failure again, in `tests/known_issues/test_object_stores.py`. Its member counts no rows, and says so. Another tester confirmed that it is as strict as the case that it replaced.

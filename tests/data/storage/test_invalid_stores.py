@@ -1,10 +1,12 @@
 """Stores whose ETags are not the MD5 of the content."""
 
 import hashlib
+from contextlib import suppress
 
 import pyarrow as pa
 import pytest
 
+from fedauc.data.storage.base import StorageError
 from fedauc.data.storage.sources import scan_source
 from testing.stored_tables import DeltaDirectory, ParquetDirectory
 
@@ -62,6 +64,22 @@ def test_encrypted_object_keeps_its_checksum_when_another_is_added(s3_url, direc
             proxy.change_headers = replace_etag
             checksums.append(compute_checksums(directory))
     assert set(checksums[0]) < set(checksums[1])
+
+
+@pytest.mark.parametrize("status", [200, 400, 403])
+def test_copy_outside_the_source_changes_no_checksum(s3_url, status):
+    """Equal multipart uploads have one ETag, and the credentials may not read the copy."""
+    prefix = f"copy-{status}/table"
+    directory = write_days(ParquetDirectory(s3_url.format(prefix=prefix)), 1)
+    write_days(ParquetDirectory(s3_url.format(prefix=f"{prefix}/_backup")), 1)
+    checksums = []
+    with directory.run_proxy() as proxy, suppress(StorageError):
+        proxy.change_headers = lambda headers: headers | {"etag": f'"{DIGEST}-2"'}
+        proxy.refuse_request = lambda request: (
+            (status, "AccessDenied") if status != 200 and "/_backup/" in request.target else None
+        )
+        checksums = compute_checksums(directory)
+    assert checksums == [f"{DIGEST}-2"]
 
 
 def test_prefix_with_reserved_characters_is_listed(s3_url):

@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
-from functools import lru_cache, partial
+from functools import cached_property, lru_cache, partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
@@ -51,8 +51,7 @@ class S3Store(Store):
     url_options: tuple[tuple[str, str], ...] = ()
     # The store of a source is created anew for each listing.
     creation_time: float = field(default_factory=time.time, compare=False)
-    # By key. Each is None until it is needed.
-    _sampled_etags: dict[str, str | None] = field(default_factory=dict, compare=False, repr=False)
+    _sampled_keys: list[str] = field(default_factory=list, compare=False, repr=False)
 
     def format_name(self, path: Path) -> str:
         return f"s3://{self._format_key(path)}"
@@ -156,24 +155,31 @@ class S3Store(Store):
             reason = "a request to the store failed"
             raise StorageError(reason, f"s3://{self.bucket}", detail=detail) from None
 
-    def has_constant_etag(self, etag: str) -> bool:
-        """Whether this listing has several objects, and its first ones all have `etag`."""
-        if len(self._sampled_etags) == 1:
-            return False  # Otherwise its checksum would change when a second object is added.
-        for key, known in list(self._sampled_etags.items()):
-            if known is None:
-                with suppress(OSError):
-                    item = S3Object(key, self, key, (0, 0, 0, 0))
-                    known = self._sampled_etags[key] = item.read_version().etag
-            if known not in (None, etag):
-                return False
-        return True
+    @cached_property
+    def constant_etag(self) -> str | None:
+        """The ETag that all of this listing's first objects have, although their contents differ.
+
+        The sample skips unreadable objects, because they may be outside the source.
+        """
+        items, etags, checksums = [], set(), set()
+        for key in self._sampled_keys if len(self._sampled_keys) > 1 else ():
+            with suppress(OSError, StorageError):
+                etags.add((item := S3Object(key, self, key, (0, 0, 0, 0))).read_version().etag)
+                items.append(item)
+            if len(etags) > 1:
+                return None
+        for item in items if len(items) > 1 else ():
+            with suppress(OSError, StorageError):
+                checksums.add(SourceFile.compute_checksum(item))
+            if len(checksums) > 1:
+                return etags.pop()
+        return None
 
     def _create_object(self, key: str, size: int, mtime_ns: int) -> "S3Object":
         endpoint = dict(self.url_options).get("endpoint", "")
         revision = xxh32_intdigest(endpoint.encode()), size, mtime_ns, mtime_ns
-        if len(self._sampled_etags) < _SAMPLED_ETAG_COUNT:
-            self._sampled_etags.setdefault(key, None)
+        if len(self._sampled_keys) < _SAMPLED_ETAG_COUNT:
+            self._sampled_keys.append(key)
         return S3Object(f"s3://{key}", self, key, revision)
 
     def _format_key(self, path: Path) -> str:
@@ -228,7 +234,7 @@ class S3Object(SourceFile):
 
     def compute_checksum(self) -> str:
         version = self.version or self.read_version()
-        if version.has_digest and self._is_own_etag(version.etag):
+        if version.has_digest and version.etag != self.store.constant_etag:
             return version.etag
         return super().compute_checksum()
 
@@ -257,16 +263,6 @@ class S3Object(SourceFile):
         # Most ETags are the content's MD5, which saves a third request.
         is_whole = hashlib.md5(content, usedforsecurity=False).hexdigest() == version.etag
         return replace(item, content=content) if is_whole or item.has_pinned_version() else item
-
-    def _is_own_etag(self, etag: str) -> bool:
-        """A store may give all objects one ETag that has the form of a digest."""
-        if not self.store.has_constant_etag(etag):
-            return True
-        digest = hashlib.md5(usedforsecurity=False)
-        with self.open() as file:
-            while block := file.read(self.buffer_bytes):
-                digest.update(block)
-        return digest.hexdigest() == etag
 
     def _open_object(self) -> pa.NativeFile:
         if "//" in self.key:  # Arrow cannot name such an object.
