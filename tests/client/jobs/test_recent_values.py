@@ -122,16 +122,18 @@ def test_category_that_the_promoted_model_lacks_is_recent_without_a_timestamp(tm
 
 
 @pytest.mark.parametrize("split", SPLITS)
-@pytest.mark.parametrize("new_day_count", [1, 3, 7])
-def test_new_category_is_not_recent_once_all_days_have_it(tmp_path, split, new_day_count):
+@pytest.mark.parametrize(("day_count", "new_day_count"), [(2, 1), (7, 1), (7, 3), (7, 6), (7, 7)])
+def test_new_category_is_not_recent_once_all_days_have_it(
+    tmp_path, split, day_count, new_day_count
+):
     """The promoted model lacks it until a job is promoted."""
-    table = TABLE[-7 * DAILY_ROW_COUNT :]
+    table = TABLE[-day_count * DAILY_ROW_COUNT :]
     earlier, values = (draw_releases(0, [0.5] * n)[0][-len(table) :] for n in (0, new_day_count))
     promoted = read_table(tmp_path, set_column(table, "app", earlier), **SPLITS[split]).spec
     table = set_column(table, "app", values)
     holdout = read_table(tmp_path, table, promoted_spec=promoted, **SPLITS[split])
     kinds = [item.kind for item in list_recent_findings(holdout, promoted)]
-    assert kinds == [NEW_CATEGORY] * (new_day_count < 7)
+    assert kinds == [NEW_CATEGORY] * (new_day_count < day_count)
 
 
 @pytest.mark.parametrize("value_count", [2, 30, 500])

@@ -160,9 +160,9 @@ def _check_new_categories(
     indicators = block[:, bool(feature.quantity) :][:, : len(feature.categories)]
     indexes = np.fromiter(map(matcher.find_index, feature.categories), np.int64)
     is_new = (indexes < 0) | (indexes >= listed_count)
-    if days is not None:  # Late labels do not bias a category that the older days have too.
-        newest_shares = indicators[_mark_newest_rows(days)].mean(axis=0)
-        is_new &= newest_shares >= MIN_SHARE_FACTOR * indicators.mean(axis=0)
+    if days is not None:  # Late labels do not bias a category that the oldest rows have too.
+        newest, oldest = (indicators[_mark_newest_rows(x)].mean(axis=0) for x in (days, -days))
+        is_new &= newest >= MIN_SHARE_FACTOR * oldest
     has_value = indicators[:, (indicators.mean(axis=0) >= MIN_VALUE_SHARE) & is_new].any(axis=1)
     if has_value.any():
         text = f"{has_value.mean():.0%} of the rows have categories that the promoted model lacks"
