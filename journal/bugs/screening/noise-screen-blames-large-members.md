@@ -80,3 +80,15 @@ Both seeds tuned the changes, which were measured only together. The next table 
 
 **Still open.** If the missed part exceeds the reference's error, a unit can be blamed as before. None of the attempts passed the expected failure that shows it. In one round, such a unit's
 products equal those of a member of a coalition, and the screener has no vectors with which to compare two rounds.
+
+**Cost of the first fix,** from an independent model tester. Large hostile members gain from the cap too. These networks have 60 members, 40,000 fraud rows that follow rules, about 250 reference
+fraud rows and two live replicas. Three members with up to 30% of the fraud rows use `ipm_offset@2` with `count_inflation`.
+
+| Seeds 7 to 10 | AUC | Hostile weight |
+|---|---|---|
+| Before these and other changes to screening | .8251, .8419, .8375, .8246 | .65, .50, .24, .41 |
+| After them | .8186, .8269, .8254, .8256 | .75, .65, .75, .73 |
+| After them, without the cap (seeds 8 and 9) | .8370, .8374 | .33, .40 |
+
+All honest, seeds 8 to 10 reach .847 to .852. The whole job of seed 7 loses .017 instead of about .014, within the margin of .025.
+**Failed attempt:** capping only up to twice `max_noise_norm` changed neither seed 8 nor seed 9.
