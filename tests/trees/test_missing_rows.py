@@ -17,6 +17,7 @@ from fedauc.trees.splitting import OpenedSums
 from fedauc.trees.state import decode_state
 from testing.boosting import RULE_FEATURES
 from testing.in_process import run_rounds
+from tests.trees.emptied_cell import list_blocked_rounds
 from tests.trees.one_sided_bank import (
     ABSENCE,
     NETWORK_ROUND_COUNT,
@@ -98,3 +99,12 @@ def test_cell_that_members_lack_in_one_class_is_biased_without_a_residual(class_
     state, step = decode_state(growth.state), StepMeans(step_shares, 0.55, np.full(2, 0.2))
     record_biased_columns(state, request, sums, step_rows, step)
     assert state.is_biased.tolist() == [is_missing]
+
+
+@pytest.mark.parametrize("missing_share", [0, 0.03])
+def test_false_sum_does_not_block_a_feature_in_later_rounds(missing_share):
+    assert list_blocked_rounds(missing_share, [1, 0]) == [True, False]
+
+
+def test_weaker_difference_keeps_a_feature_blocked_while_members_are_missing():
+    assert list_blocked_rounds(0.03, [0.15, 1, 0.15]) == [False, True, True]

@@ -18,6 +18,7 @@ These are AUC losses against an all-honest job, with `count_inflation`. The smal
 | The support and `false_split@3` | .0014 | |
 
 Four honest holders of 2.8% to 4.4% of the fraud rows kept their whole weight, and their patterns' AUCs of .82 to .88 did not change. They spent at most one more of the budget's 144 units.
+**Cost.** Under drift, honest members have larger effects on the cells. One `instant_scams` job spent 80 units instead of 32. Its weights and AUC, and those of a second one, did not change.
 
 ## The budget returned when its spender left
 

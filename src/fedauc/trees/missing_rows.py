@@ -53,7 +53,8 @@ def record_biased_columns(
     step_rows: Sequence[ScoredRows],
     step: StepMeans,
 ) -> None:
-    """Test the root's columns. A result lasts until the missing members have returned.
+    """Test the root's columns. One hostile update can empty a cell, so a result lasts only while
+    members are missing and the column's shares still differ by `MIN_CELL_ERRORS`.
 
     A biased column's step rows have significantly more of a class than the sums, either in the
     cells where that explains half of the class's deficit, or in a cell where the members have
@@ -76,9 +77,11 @@ def record_biased_columns(
     is_empty = member_ratios < MAX_EMPTY_RATIO
     # The counted columns follow the digit columns. `statistics.py` has tested them for non-members.
     is_uncounted = np.minimum.accumulate(state.is_splittable)[request.segments.columns[segments]]
-    if state.lacks_members and not step.missing_shares.any():
-        state.is_biased[:] = False
-    state.lacks_members = bool(step.missing_shares.any())
+    lacks_members = bool(step.missing_shares.any())
+    root_columns = request.segments.columns[:segment_count]
+    was_biased = state.is_biased[root_columns] & lacks_members
+    state.is_biased &= lacks_members
+    state.is_biased[root_columns] = False
     for class_index, rows in enumerate(step_rows):
         weights = interpolate_table(request.tables[class_index], rows.exact_scores) + 1e-9
         # The count of equally weighted rows whose shares would be as precise.
@@ -86,6 +89,9 @@ def record_biased_columns(
         max_shares = shares[class_index] + errors
         by_cell = np.array([step_shares[class_index], max_shares, masses / sums.total_mass])
         has_excess = _is_significant(by_cell[0], by_cell[1], row_count)
+        # Other features' rules can remove a deficit, but the shares differ while rows are missing.
+        has_remainder = _is_significant(by_cell[0], by_cell[1], row_count, MIN_CELL_ERRORS)
+        state.is_biased[root_columns] |= was_biased & np.logical_or.reduceat(has_remainder, starts)
         is_one_sided = has_excess & is_empty[class_index] & ~is_empty[1 - class_index]
         has_deficit = deficits[class_index] > limits
         totals = np.add.reduceat(by_cell * has_deficit, starts, axis=1)
@@ -97,7 +103,7 @@ def record_biased_columns(
         margins = MIN_STANDARD_ERRORS * errors
         is_bank = is_one_sided & is_uncounted & (member_parts[1 - class_index] > margins)
         is_bank &= _is_significant(by_cell[0], shares[class_index] + margins, row_count)
-        is_biased = state.lacks_members or is_bank.any()
+        is_biased = lacks_members or is_bank.any()
         if is_biased and len(tested) and class_index == 0:  # An attack adds only fraud rows.
             fraud, legitimate = (
                 _count_rows(request, tested, item) / len(item) for item in step_rows
@@ -121,10 +127,12 @@ def _count_rows(request: RoundRequest, segments: NDArray[np.intp], rows: ScoredR
     return np.bincount(cells.ravel(), minlength=starts[-1] - starts[0]).astype(np.float64)
 
 
-def _is_significant(step_shares: Array, max_shares: Array, row_count: float) -> NDArray[np.bool_]:
+def _is_significant(
+    step_shares: Array, max_shares: Array, row_count: float, min_errors: float = MIN_STANDARD_ERRORS
+) -> NDArray[np.bool_]:
     """The square root of a count has a standard error of 1/2."""
     differences = np.sqrt(row_count * step_shares) - np.sqrt(row_count * max_shares)
-    return np.asarray(differences > MIN_STANDARD_ERRORS / 2)
+    return np.asarray(differences > min_errors / 2)
 
 
 def remove_biased_residuals(state: GrowerState, request: RoundRequest, sums: OpenedSums) -> None:

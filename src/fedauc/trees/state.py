@@ -86,7 +86,6 @@ class GrowerState(msgspec.Struct, kw_only=True):
     queue: Candidates
     counts: Counts | None = None
     gains: list[float] = []  # By round: see `grower.py`.
-    lacks_members: bool = False  # In the newest sum.
 
     def has_found_gain(self) -> bool:
         return sum(self.gains) >= TRIAL_ROUND_COUNT * MIN_TRIAL_GAIN
