@@ -4,10 +4,12 @@
 - **Symptoms:** on a cluster, two tables with complete labels were not promoted. One ended at 07:00, and its nights had four times the fraud rate. The other
   had one day, an `account_open_date` and a flag for new accounts. Both were promoted before that fix, and with it once the trigger was left out.
 - **Causes:** the newest rows of an incomplete day have only its first hours. And any date column gave the days, so new accounts were the newest rows.
-- **Fix:** a value's rows are compared with a usual day's row count, of which an incomplete day has no larger share. The days before the last are measured too, so
+- **Fix:** a value's rows are compared with a usual day's row count, of which an incomplete day has no larger share. The days before the newest rows are measured too, so
   that a release of several days is still found. Dates whose central 90% span 400 days or more show no recent values.
 - **The same mistake elsewhere:** a column that only the night's rows have was taken for a new one. In a split by day, that was older than the fix. Its rows are now counted in the same way.
 - **Failed:** comparing the days before the last with a usual row count too. A weekend with half as many rows then hid a release of five days.
+- **Failed:** taking every day before the last date for complete. Another independent model tester dated 0.05% of the rows tomorrow, and the table that ended at 07:00 was refused again
+  on a cluster. It is promoted now (`test_future_rows_do_not_make_an_incomplete_day_complete`). That still fails once later dates have 256 of the sampled rows.
 - **Rejected without a run:** adding the previous day to an incomplete one. That hides a release that only the incomplete day has.
 - **Left:** the dates of accounts that are all under 400 days old, and a holiday on the last day whose risk is truly three times the usual one. One `fedauc promote` settles each.
 - **Results:** of 192 generated new values and columns, the same are found as before this fix.

@@ -88,6 +88,23 @@ def test_column_of_an_incomplete_days_hours_is_not_recent(tmp_path, split, new_d
     assert [item.column for item in list_recent_findings(holdout, None)] == ["new"]
 
 
+@pytest.mark.parametrize("future_row_count", [1, 100])
+def test_future_rows_do_not_make_an_incomplete_day_complete(tmp_path, future_row_count):
+    table = create_window(0, 11, 1500)
+    hours = (table["event_time"].to_numpy() - FIRST_DAY) // np.timedelta64(1, "h")
+    table = set_column(table, "hour", hours % 24)
+    table = set_column(table, "night", np.where(hours % 24 < 7, table["x0"], np.nan))
+    future_rows = np.flatnonzero((hours >= 10 * 24) & (table["label"].to_numpy() == 0))
+    table = table.take(np.r_[np.flatnonzero(hours < 9 * 24 + 7), future_rows[:future_row_count]])
+    assert not list_recent_findings(read_table(tmp_path, table), None)
+
+
+def test_steady_column_is_not_recent_if_all_rows_are_among_the_newest(tmp_path):
+    table = create_window(0, 2, 2000)[:2100]
+    table = set_column(table, "rare", np.where(np.arange(2100) % 2, table["x0"], np.nan))
+    assert not list_recent_findings(read_table(tmp_path, table, split_column="card_id"), None)
+
+
 def test_release_is_found_if_the_table_ends_with_a_weekend_of_fewer_rows(tmp_path):
     table = set_column(create_window(0, 14, 1000), "app", np.repeat(["v8", "v9"], [9000, 5000]))
     table = table.take(np.r_[:12_000, 12_000:14_000:2])

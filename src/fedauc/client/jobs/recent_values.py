@@ -136,13 +136,15 @@ def _compute_daily_shares(matches: Mask, days: Days) -> NDArray[np.float64]:
     """Return each value's share of the newest rows, as if they were at least a usual day's.
 
     An incomplete day has a higher share of some hours or banks, but no more rows of them. The days
-    before the last are complete, so their plain share counts if it is higher.
+    before the newest rows are complete, so their plain share counts if it is higher.
     """
     is_newest, counts = _mark_newest_rows(days), np.unique_counts(days).counts
     row_count = max(is_newest.sum(), np.median(np.repeat(counts, counts)))
-    earlier_rows = np.flatnonzero(days < days.max())
-    earlier_shares = matches[:, earlier_rows[_mark_newest_rows(days[earlier_rows])]].mean(axis=1)
-    return np.asarray(np.maximum(matches[:, is_newest].sum(axis=1) / row_count, earlier_shares))
+    shares = matches[:, is_newest].sum(axis=1) / row_count
+    if len(earlier_rows := np.flatnonzero(~is_newest)):
+        rows = earlier_rows[_mark_newest_rows(days[earlier_rows])]
+        shares = np.maximum(shares, matches[:, rows].mean(axis=1))
+    return np.asarray(shares)
 
 
 def _is_periodic(has_value: Mask, days: Days, newest_share: float) -> bool:
