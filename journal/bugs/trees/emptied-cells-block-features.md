@@ -13,7 +13,7 @@ These are AUC losses against an all-honest job, with `count_inflation`, in proce
 | The attack | Before both changes | With them | Now |
 |---|---|---|---|
 | For nine rounds | .0013 | **.0181, .0141** | .0003 |
-| The same with `fedauc simulate` | | **.0135** | .0005 with the first option below |
+| The same with `fedauc simulate` | | **.0135** | No loss |
 | For nine rounds, while a member with 4% of the legitimate rows is absent | .0013 | **.0175** with the first option below | .0005, .0003 |
 | In every round, in eight of the best columns | .0045; **.0112** if stronger, and with that absence | **.0116, .0118** with the first option below | **.0097**, .0079 |
 
