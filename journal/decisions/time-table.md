@@ -240,3 +240,8 @@ So that loss did not repeat, and another seed lost .002. All are within the marg
 - **The rule rounds to the target** vary from 19 to 30 by seed and machine, which is most of the runs' spread. The recall gains about .0005 per round there.
 - **A warm start grows all rules again,** so it needs as many rule rounds as a cold job.
 - **A leader with a slow link** keeps its role.
+
+## Question for the last run
+
+The counts have had up to 5.5 times the noise since those runs, and screening has changed. How long do the same three jobs take on the final code?
+One machine cannot tell, because the members would share their cores with the replicas. The smallest layout is one deployment of 13 machines per member count.
