@@ -1,6 +1,5 @@
 """No declared key shows that two rows are related: journal/decisions/trained-row-record.md."""
 
-import numpy as np
 import pytest
 
 from fedauc.data.features.spec import FeatureSettings
@@ -15,7 +14,6 @@ from testing.split_tables import (
     read_table,
     renumber_rows,
     scale_columns,
-    set_column,
     write_daily_files,
     write_table,
 )
@@ -50,15 +48,14 @@ def test_trained_row_whose_id_and_values_have_changed_causes_a_cold_start(tmp_pa
     assert read_table(tmp_path, table, parent_spec=spec, id_column=ID_COLUMN).warm_start_error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory's date is the key")
-def test_late_chargeback_adds_no_legitimate_row_in_a_split_by_directories(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the directory's date is known")
+def test_late_chargeback_is_reserved_without_the_row_of_its_transaction(tmp_path):
     write_daily_files(path := tmp_path / "holdout", create_window(100, 20), "rows.parquet")
     settings = {"id_column": ID_COLUMN, "has_member_rows": True, "reference_fraction": 0.75}
     spec = read_holdout(path, "label", FeatureSettings(), time_column="date", **settings).spec
     table, counts = create_window(0, 20), []
     for delay_days in 0, 1:
         path = tmp_path / f"member_{delay_days}"
-        write_daily_files(path, set_column(table, "label", np.zeros(len(table), bool)), "a.parquet")
-        write_daily_files(path, table.filter(table["label"]), "b.parquet", delay_days)
-        counts.append(load_member_rows(path, spec, "label", (10**5, 10**5), 0).row_counts[1])
+        write_daily_files(path, table.filter(table["label"]), "cases.parquet", delay_days)
+        counts.append(load_member_rows(path, spec, "label", (10**5, 10**5), 0).row_counts)
     assert counts[0] == counts[1]

@@ -128,7 +128,7 @@ def test_rules_that_only_match_further_spellings_are_ignorable():
         model.feature_spec, features=(feature,), split=Split((rule,)), member_rule=rule
     )
     spec = replace(old_spec, features=(replace(feature, key_form="NFKC"),), expands_float_ids=True)
-    rule = replace(rule, time_zone="America/Lima", keeps_float_ids=True)
+    rule = replace(rule, time_zone="America/Lima", keeps_float_ids=True, id_format="17")
     spec = replace(spec, split=Split((rule,)), member_rule=rule)
     old_fields = msgspec.msgpack.decode(messages.encode_message(old_spec))
     del old_fields["expands_float_ids"]
@@ -136,7 +136,7 @@ def test_rules_that_only_match_further_spellings_are_ignorable():
         (
             old_fields | {"split": None},
             zstandard.decompress(compress_spec(spec)),
-            {"split.rules.keeps_float_ids", "split.rules.time_zone"},
+            {"split.rules.id_format", "split.rules.keeps_float_ids", "split.rules.time_zone"},
         ),
         (
             msgspec.msgpack.decode(messages.encode_message(model)) | {"feature_spec": old_fields},

@@ -15,6 +15,13 @@
 - **Cost:** A text ID takes 317 ns in place of 229, and a UUID 462 in place of 283 (the least CPU time of five runs on
   500,000 IDs). A member with an `id_column` reads its files once more.
 - **Test:** `tests/data/encoding/test_float_ids.py` and `tests/member/test_trained_rows.py`.
-- **Still open:** with `has_member_rows = true` and a split by such IDs, a member with another spelling trains on half of the report's legitimate rows.
-  The filter keeps out its fraud rows. No fix was tried. An independent model tester found that the replaced test exempts this case, and added an expected failure.
-  In the other cases, that test is as strict as the earlier one, and no report row trained with four spellings on each side.
+
+## A split by such IDs
+
+- **Found by:** another independent model tester, who saw that the replaced test exempted this case. With `has_member_rows = true`, a member with another spelling
+  trained on half of the report's legitimate rows.
+- **Fix:** members write each integer ID in the rule's `id_format` before they hash it. The job takes the one of four formats that keeps most of the table's hashes, and
+  warm starts keep it. A report row must be reserved both as spelled and in that format, as with two time zones. So stored rules and members of 0.5.0 keep their hashes.
+- **Rejected, by arithmetic:** always hashing the plain integer. Both rules then reserve a sixteenth of a table of pandas or Arrow, instead of a quarter.
+- **Cost:** a table in none of the four formats, such as `4,000000000200000E+10`, has that smaller report. A member of 0.5.0 still needs the table's spelling.
+- **Tests:** the last three of `tests/data/encoding/test_float_ids.py`.

@@ -26,6 +26,7 @@ from fedauc.data.encoding.distinct_ids import IdSketch
 from fedauc.data.features.column_statistics import FIELD_COUNT
 from fedauc.data.partitions.samples import ColumnRequest, Partition, RowCounts
 from fedauc.data.partitions.summary import Column, PartitionSummary
+from fedauc.data.splitting.directory_ids import DirectoryIds
 from fedauc.data.storage.base import Revision
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import describe_error
@@ -100,8 +101,9 @@ class _StoredPartition(msgspec.Struct):
     number_keys: frozenset[str]
     rounded_keys: frozenset[str]
     has_reserved_rows: bool
+    directory_ids: tuple[int, bool, bytes, bytes] | None
     summary: _StoredSummary
-    format_version: Literal[4] = 4  # Also raised when the same file would give another sample.
+    format_version: Literal[5] = 5  # Also raised when the same file would give another sample.
 
 
 class CacheDirectory:
@@ -130,6 +132,10 @@ class CacheDirectory:
         sketch = None
         if ids := stored.id_sketch:
             sketch = IdSketch(np.frombuffer(ids[0]), np.frombuffer(ids[1]), *ids[2:])
+        directory_ids = None
+        if items := stored.directory_ids:
+            arrays = np.frombuffer(items[2]), np.frombuffer(items[3], np.uint32)
+            directory_ids = DirectoryIds(*items[:2], *arrays)
         partition = Partition(
             path,
             stored.checksum,
@@ -143,13 +149,14 @@ class CacheDirectory:
             stored.number_keys,
             stored.rounded_keys,
             stored.has_reserved_rows,
+            directory_ids,
         )
         return partition, stored.stamp, stored.summary.decode_summary()
 
     def write_partition(
         self, partition: Partition, stamp: FileStamp, summary: PartitionSummary
     ) -> None:
-        sample, ids = partition.sample, partition.id_sketch
+        sample, ids, items = partition.sample, partition.id_sketch, partition.directory_ids
         stored = _StoredPartition(
             stamp,
             partition.checksum,
@@ -165,6 +172,7 @@ class CacheDirectory:
             partition.number_keys,
             partition.rounded_keys,
             partition.has_reserved_rows,
+            (*items[:2], items[2].tobytes(), items[3].tobytes()) if items else None,
             _StoredSummary.from_summary(summary),
         )
 

@@ -202,8 +202,7 @@ class DataLoader:
                 rows, counts, result = self._select_rows(
                     files, check_entries, spec, row_limits, seed
                 )
-                entries, unreadable = self._cache.entries.items(), self._cache.errors
-                partitions = [entry.partition for name, entry in entries if name not in unreadable]
+                partitions = [entry.partition for entry in self._cache.list_job_entries()]
             finally:
                 if self._config.cache == "off":
                     self._cache.clear_entries()
@@ -336,7 +335,7 @@ class DataLoader:
         while True:
             names = [file.name for file in files.files if file.name not in cache.errors]
             try:
-                result = check_entries([cache.entries[name] for name in names])
+                result = check_entries(cache.list_job_entries(names))
                 sample = select_sample(result.partitions, row_limits)
                 if not (short_files := cache.remove_short_entries(sample)):
                     # NumPy cannot reuse the pages that Arrow keeps after reading the files.

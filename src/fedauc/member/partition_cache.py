@@ -25,6 +25,7 @@ from fedauc.data.partitions.samples import (
     add_counts,
     count_distinct_rows,
     read_partition,
+    remove_reserved_fraud_rows,
 )
 from fedauc.data.partitions.summary import (
     MAX_HASHED_ROW_COUNT,
@@ -94,6 +95,13 @@ class PartitionCache:
         for name, entry in self.entries.items():
             plan = SamplePlan(row_limits, totals, is_counted=name not in self._unused_paths)
             _shrink_entry(entry, plan, id_count, len(files))
+
+    def list_job_entries(self, names: Iterable[str] | None = None) -> list[CacheEntry]:
+        """Return copies without any reserved row. By default, of all entries without an error."""
+        names = self.entries.keys() - self.errors.keys() if names is None else names
+        entries = [self.entries[name] for name in names]
+        partitions = remove_reserved_fraud_rows([entry.partition for entry in entries])
+        return [replace(e, partition=item) for e, item in zip(entries, partitions, strict=True)]
 
     def remove_short_entries(self, sample: JobSample) -> list[SourceFile]:
         """Return their files. The caller releases `sample`, and then calls `extend_samples`."""

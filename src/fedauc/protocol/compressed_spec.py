@@ -12,8 +12,10 @@ MAX_SPEC_BYTES = 32 << 20
 IGNORABLE_SPEC_FIELDS = (
     "expands_float_ids",
     "features.key_form",
+    "member_rule.id_format",
     "member_rule.keeps_float_ids",
     "member_rule.time_zone",
+    "split.rules.id_format",
     "split.rules.keeps_float_ids",
     "split.rules.time_zone",
 )

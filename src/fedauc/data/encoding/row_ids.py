@@ -15,6 +15,7 @@ from xxhash import xxh3_64_intdigest
 from fedauc.data.batches.batch import Batch, convert_to_plain_type
 from fedauc.data.errors import DataError
 from fedauc.data.features.spellings import JAVA_CODE, expand_java_code
+from fedauc.data.features.split import IdFormat
 
 MISSING_ID_HASH = 0
 _MISSING_IDS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n", "-", "?")
@@ -22,7 +23,9 @@ _MISSING_IDS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n", "-", "?")
 _FLOAT_ID = r"^-?(?:\d+,00?|[1-9](?:[.,]\d+e|(?:[.,]\d+)?[eE]\+)\d\d?)$"
 
 
-def hash_ids(batch: Batch, column: str, expands_floats: bool = False) -> NDArray[np.uint64]:
+def hash_ids(
+    batch: Batch, column: str, expands_floats: bool = False, id_format: IdFormat | None = None
+) -> NDArray[np.uint64]:
     """Return one hash per row, and `MISSING_ID_HASH` for a row without an ID.
 
     `column` must not be in `Selection.number_columns`, which a CSV reader may round to floats.
@@ -30,12 +33,14 @@ def hash_ids(batch: Batch, column: str, expands_floats: bool = False) -> NDArray
     texts = pc.utf8_trim_whitespace(_read_id_texts(batch, column)).fill_null("")
     if pc.match_substring(texts, ".0").true_count:  # pandas writes `17.0` beside an empty cell.
         texts = pc.replace_substring_regex(texts, r"^(-?\d+)\.0+$", r"\1")
-    if expands_floats and batch.is_text(column):
+    if (expands_floats or id_format) and batch.is_text(column):
         texts = _expand_floats(texts)
     cells = texts.cast(pa.binary()).to_numpy(zero_copy_only=False)
     if pc.match_substring(texts, "E").true_count:  # Spark writes a double as `1.0082099E7`.
         rows = np.flatnonzero(pc.match_substring_regex(texts, f"^(?:{JAVA_CODE})$"))
         cells[rows] = [expand_java_code(cell.decode()).encode() for cell in cells[rows]]
+    if id_format:
+        cells = _format_integers(pa.array(cells, pa.string()), id_format)
     hashes = np.fromiter(map(xxh3_64_intdigest, cells), np.uint64, len(cells))
     hashes[np.asarray(pc.is_in(pc.ascii_lower(texts), pa.array(_MISSING_IDS)))] = MISSING_ID_HASH
     return hashes
@@ -70,6 +75,17 @@ def _expand_floats(texts: pa.Array) -> pa.Array:
     digits = pc.replace_substring_regex(cells, ",0+$", "")  # It keeps leading zeros, as `017.0`.
     is_expanded = is_exact & np.asarray(pc.equal(digits, cells))
     return pc.replace_with_mask(texts, is_float, pc.if_else(is_expanded, integers, digits))
+
+
+def _format_integers(texts: pa.Array, id_format: IdFormat) -> NDArray[np.object_]:
+    if id_format == "1.7e+11":  # Arrow's spelling of a float64.
+        is_integer = pc.match_substring_regex(texts, r"^-?[1-9]\d{0,15}$")
+        numbers = pc.if_else(is_integer, texts, "0").cast(pa.float64())
+        is_exact = pc.and_(is_integer, pc.less(pc.abs(numbers), 2.0**53))
+        texts = pc.if_else(is_exact, numbers.cast(pa.string()), texts)
+    else:
+        texts = pc.replace_substring_regex(texts, r"^(-?\d+)$", id_format.replace("17", r"\1"))
+    return np.asarray(texts.cast(pa.binary()).to_numpy(zero_copy_only=False))
 
 
 def _read_id_texts(batch: Batch, column: str) -> pa.Array:

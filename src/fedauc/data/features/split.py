@@ -14,6 +14,7 @@ MEMBER_ROWS_FRACTION = 0.75  # The default with `has_member_rows`. Members lose 
 UNUSED_ROW_HASH = 0  # Of a row that is in neither the reference nor the report.
 
 DateOrder = Literal["day_first", "month_first"]
+IdFormat = Literal["17", "17,0", "17,00", "1.7e+11"]  # Each is an example of its spelling.
 
 
 class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -28,6 +29,9 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
     expands_java_codes: bool = False  # In `split_column`. Earlier releases hashed the spelling.
     time_zone: str | None = None  # Of the days: see `read_days` and `select_time_zone`.
     keeps_float_ids: bool = False  # The table has IDs such as `17,0`, which count as spelled.
+    id_format: IdFormat | None = (
+        None  # Integer IDs count as if written in it, whatever their spelling.
+    )
     # Only rules of earlier releases have the remaining fields.
     constant_columns: tuple[str, ...] = ()  # fedauc 0.2 also hashed the numbers in these.
     constant_hash: int = 0  # The hash of `constant_columns`, if 0.3 or 0.4 replaced them by it.
@@ -57,8 +61,8 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
 class Split(msgspec.Struct, frozen=True, omit_defaults=True):
     """Decoding skips the row digests that fedauc 0.3 and 0.4 stored in further fields."""
 
-    # The first selects the reference rows. The others differ in `time_zone`, and select rows that
-    # members may have trained on. Releases 0.3 and 0.4 added the rules of the ancestors.
+    # The first selects the reference rows. The others differ in `time_zone` or `id_format`, and
+    # select rows that members may have trained on. Releases 0.3 and 0.4 added the ancestors' rules.
     rules: tuple[SplitRule, ...] = ()
     table_digest: str = ""  # Of all row hashes together. It recognizes an unchanged table.
     file_digest: str = ""  # The table's SHA-256, if an earlier release stored no `table_digest`.

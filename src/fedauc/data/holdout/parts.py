@@ -34,6 +34,7 @@ from fedauc.data.splitting.split_rules import (
     SplitSettings,
     create_rule,
     inherit_rule,
+    list_format_rules,
     list_zone_rules,
     require_identity,
     select_time_zone,
@@ -89,15 +90,19 @@ def split_table(
     if settings.has_member_rows and rule.time_column and not rule.time_zone:
         rule = select_time_zone(table, rule)
     rules = list_zone_rules(table, rule, settings, parent)
+    rules += list_format_rules(table, rule, settings, parent)
     is_selected = table.mark_selected_rows(rule)
     is_trained = is_selected | is_moved
     is_omitted = np.logical_or.reduce([is_trained, *map(table.mark_selected_rows, rules[1:])])
     if len(rules) > 1 and max(table.compute_class_shares(is_omitted)) == 1:
+        key, unit, export = "day", "time zone", "timestamps in UTC"
+        if not rule.time_column:
+            key, unit, export = "ID", "spelling", "IDs as integers"
         raise DataError(
-            "no report row of a class has a reserved day in every time zone that members apply; "
-            "export the table's timestamps in UTC, and remove warm_start_version once",
+            f"no report row of a class has a reserved {key} in every {unit} that members apply; "
+            f"export the table's {export}, and remove warm_start_version once",
             table.batches[0].path,
-            column=rule.time_column,
+            column=rule.key_column,
         )
     is_report, is_compared, caveat = _limit_fraud_rows(~is_omitted, table.labels), None, ""
     if promoted:

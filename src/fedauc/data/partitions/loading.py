@@ -31,6 +31,7 @@ from fedauc.data.partitions.samples import (
     create_request,
     encode_sample,
     read_partition,
+    remove_reserved_fraud_rows,
     select_sample,
 )
 from fedauc.data.storage.base import SourceFile
@@ -121,12 +122,14 @@ def _sample_files(
         partitions.append(read_file(index, plan))
         plan = plan._replace(totals=add_counts(plan.totals, partitions[-1].row_counts))
     extension_count = 0
-    while (sample := select_sample(partitions, row_limits)).short_partitions:
+    while True:
+        sample = select_sample(remove_reserved_fraud_rows(partitions), row_limits)
+        if not sample.short_partitions:
+            return sample
         plan = SamplePlan(row_limits, sample.row_counts, extension_count=extension_count)
-        for index in map(partitions.index, sample.short_partitions):
+        for index in map(sample.partitions.index, sample.short_partitions):
             partitions[index] = read_file(index, plan)
         extension_count += 1
-    return sample
 
 
 def _read_source(

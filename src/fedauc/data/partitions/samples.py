@@ -23,6 +23,7 @@ from fedauc.data.batches.selection import Selection
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.encoding.distinct_ids import (
     IdSketch,
+    Keys,
     compute_max_key,
     convert_to_hashes,
     count_distinct_ids,
@@ -47,6 +48,7 @@ from fedauc.data.partitions.sample_plan import RowCounts as RowCounts
 from fedauc.data.partitions.sample_plan import SamplePlan
 from fedauc.data.partitions.sample_plan import add_counts as add_counts
 from fedauc.data.read_ahead import submit_ahead
+from fedauc.data.splitting.directory_ids import DirectoryIds, find_reserved_keys
 from fedauc.data.splitting.member_rule import ReservedRowFilter
 from fedauc.data.splitting.report_filter import remove_report_rows
 from fedauc.data.splitting.row_hashes import exclude_columns
@@ -93,6 +95,8 @@ class Partition:
     number_keys: frozenset[str]  # Columns that are known to have no invalid number in any row.
     rounded_keys: frozenset[str]  # Columns whose cells serve only as float32 numbers.
     has_reserved_rows: bool = False  # The other fields omit them: see `member_rule.py`.
+    # With these, the fields still have reserved fraud rows: see `remove_reserved_fraud_rows`.
+    directory_ids: DirectoryIds | None = None
 
     @property
     def sample_sizes(self) -> RowCounts:
@@ -126,6 +130,23 @@ class Partition:
         if len(rows := np.r_[*slices]) == len(self.sample):
             return self
         return replace(self, sample=self.sample.take_rows(rows), priorities=self.priorities[rows])
+
+    def remove_fraud_rows(self, keys: Keys) -> "Partition":
+        """`keys` must be distinct, and among the fraud keys of `id_sketch`."""
+        if not (len(keys) and (sketch := self.id_sketch)):
+            return self
+        fraud_keys = np.setdiff1d(sketch.fraud_keys, keys)
+        rows = np.flatnonzero(~np.isin(self.priorities, keys))
+        return replace(
+            self,
+            row_counts=(len(fraud_keys), self.row_counts[1]),
+            sample=self.sample.take_rows(rows),
+            priorities=self.priorities[rows],
+            id_sketch=sketch._replace(
+                fraud_keys=fraud_keys, row_count=sketch.row_count - len(keys)
+            ),
+            has_reserved_rows=True,
+        )
 
     def convert_sample(self, file: SourceFile, request: ColumnRequest) -> "Partition | None":
         """Return what `read_partition` would for `request`, or None if that needs the file."""
@@ -241,7 +262,9 @@ def read_partition(
     sampler = RowSampler(max_sizes, seed, request.id_column, request.expands_float_ids)
     spellings: set[str] = set()
     reader = LabelReader(label, request.label_values)
-    row_filter = rule and ReservedRowFilter(rule, keys, request.expands_float_ids)
+    row_filter = rule and ReservedRowFilter(
+        rule, file.name, keys, request.id_column, request.expands_float_ids
+    )
     batches = table.read_batches(replace(selection, columns=early_columns))
     # The threads' heaps add up to 300 MiB, which neither a guess nor a large sample can spare.
     if request.number_columns and not is_large:
@@ -279,7 +302,19 @@ def read_partition(
         *(counts, sample, priorities, sketch, number_check.list_valid_keys()),
         frozenset(map(normalize_column_name, rounded_columns)),
         has_reserved_rows=bool(row_filter and row_filter.has_reserved_rows),
+        directory_ids=row_filter.build_directory_ids() if row_filter else None,
     )
+
+
+def remove_reserved_fraud_rows(partitions: Sequence[Partition]) -> list[Partition]:
+    """Return one partition for each of `partitions`, which are all files of a source."""
+    keys = find_reserved_keys([item.directory_ids for item in partitions if item.directory_ids])
+    return [
+        item.remove_fraud_rows(np.intersect1d(keys, ids.fraud_keys, assume_unique=True))
+        if (ids := item.directory_ids)
+        else item
+        for item in partitions
+    ]
 
 
 def sum_row_counts(partitions: Sequence[Partition]) -> RowCounts:

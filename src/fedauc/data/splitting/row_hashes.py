@@ -54,7 +54,8 @@ def hash_rows(
     if (is_missing := hashes == UNUSED_ROW_HASH).any():
         if rule.id_column and not exclude_columns([rule.id_column], table_columns):
             column = names[normalize_column_name(rule.id_column)]
-            id_hashes = hash_ids(batch, column, expands_float_ids and not rule.keeps_float_ids)
+            expands_floats = expands_float_ids and not rule.keeps_float_ids
+            id_hashes = hash_ids(batch, column, expands_floats, rule.id_format)
             hashes[is_missing] = id_hashes[is_missing]
         elif not exclude_columns(rule.list_columns(), table_columns):
             totals = _hash_constants(batch, rule) + sum_cell_hashes(batch, rule.columns)

@@ -21,7 +21,7 @@ from fedauc.data.encoding.days import (
 )
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import FeatureSpec, normalize_column_name
-from fedauc.data.features.split import UNUSED_ROW_HASH, DateOrder, Split, SplitRule
+from fedauc.data.features.split import UNUSED_ROW_HASH, DateOrder, IdFormat, Split, SplitRule
 from fedauc.data.splitting.hashed_table import HashedTable
 from fedauc.data.splitting.row_hashes import (
     decode_days,
@@ -102,7 +102,9 @@ def inherit_rule(
     if not (rules := split.list_selecting_rules()):
         return create_rule(table, settings, spec, None)
     rule = replace(rules[0], reference_fraction=settings.reference_fraction, keeps_float_ids=False)
-    distinct_rules = {replace(item, reference_fraction=0, time_zone=None) for item in rules}
+    distinct_rules = {
+        replace(item, reference_fraction=0, time_zone=None, id_format=None) for item in rules
+    }
     if rule.guessed_id_column or len(distinct_rules) > 1:
         raise RowIdentityError("has split rules of an earlier release that cannot be continued")
     time_column = settings.time_column or rule.time_column
@@ -182,6 +184,26 @@ def list_zone_rules(
         if not any(zones):
             zones.append(UTC_ZONE)
     return [replace(rule, time_zone=zone) for zone in dict.fromkeys(zones)]
+
+
+def list_format_rules(
+    table: HashedTable, rule: SplitRule, settings: SplitSettings, parent: FeatureSpec | None
+) -> list[SplitRule]:
+    """Return `rule` in the `id_format` that members apply, if they apply one.
+
+    The table and members of fedauc 0.5 hash an ID such as `17,0` as it is spelled. So the format is
+    the one that keeps most of the table's hashes, and both rules must reserve a report row.
+    """
+    earlier = parent.split.list_selecting_rules() if parent and parent.split else []
+    if id_format := next((item.id_format for item in earlier if item.id_format), None):
+        return [replace(rule, id_format=id_format)]
+    is_split_by_id = settings.has_member_rows and not (rule.split_column or rule.time_column)
+    if not (is_split_by_id and rule.id_column and table.has_float_ids(rule.id_column)):
+        return []
+    if parent and parent.expands_float_ids and not any(item.keeps_float_ids for item in earlier):
+        return [replace(rule, id_format="17")]  # The parent's members have applied that.
+    rules = [replace(rule, id_format=item) for item in get_args(IdFormat)]
+    return [max(rules, key=lambda item: (table.hash_keys(item) == table.hash_keys(rule)).sum())]
 
 
 def require_identity(table: HashedTable, settings: SplitSettings, split: Split) -> None:
