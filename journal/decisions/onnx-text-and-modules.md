@@ -41,4 +41,5 @@ The tests of `ForwardPass` keep their modules, and now assert a refused export. 
 range, so only the exporter can find the branch. Two tests of the comparison relied on the trace's omission of in-place
 operations; they now omit the operation themselves while exporting.
 
+The standard graph [now matches spellings too](../bugs/client/standard-graph-missed-spellings.md).
 [The last differences](last-onnx-differences.md) were closed later.

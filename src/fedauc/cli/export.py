@@ -49,7 +49,7 @@ def export_model(
         bool,
         typer.Option(
             "--standard-operators",
-            help="For other ONNX runtimes. Text must be spelled as the model lists it.",
+            help="For other ONNX runtimes. The text columns must be public.",
         ),
     ] = False,
 ) -> None:

@@ -30,8 +30,9 @@ COLUMNS = [
 ]
 
 
-def assert_onnx_equals_predict(path, model, table):
-    export_onnx(model, path)
+def assert_onnx_equals_predict(path, model, table, is_standard=False):
+    export_onnx(model, path, standard_operators=is_standard)
+    assert not (is_standard and b"com.microsoft" in path.read_bytes())
     errors = np.abs(run_onnx_outputs(path, table)["score"] - predict_table(model, table))
     assert not table.filter(~(errors <= 1e-5))[0].to_pylist()[:10]
 
@@ -51,14 +52,16 @@ def generate_spelling(generator, value):
     return prefix + text + suffix
 
 
-@pytest.mark.parametrize("is_public", [False, True])
+@pytest.mark.parametrize(
+    ("is_public", "is_standard"), [(False, False), (True, False), (True, True)]
+)
 @pytest.mark.parametrize(("column", "values"), COLUMNS)
-def test_onnx_equals_predict_for_random_spellings(tmp_path, column, values, is_public):
+def test_onnx_equals_predict_for_random_spellings(tmp_path, column, values, is_public, is_standard):
     model = fit_model(tmp_path, column, values, public=(column,) * is_public)
     generator = random.Random(0)
     values = [*dict.fromkeys(values), "", "N/A", "0E-10", "5,411", "5.411e+3", "54110", "unseen"]
     cells = [generate_spelling(generator, value) for value in values * 10]
-    assert_onnx_equals_predict(tmp_path / "model.onnx", model, pa.table({column: cells}))
+    assert_onnx_equals_predict(tmp_path / "m.onnx", model, pa.table({column: cells}), is_standard)
 
 
 def test_text_is_padded_only_to_the_length_of_similar_texts(tmp_path):
@@ -170,6 +173,35 @@ def test_onnx_equals_predict_for_any_spelling(tmp_path, column, values, is_publi
     assert_onnx_equals_predict(tmp_path / "model.onnx", model, pa.table({column: [text]}))
 
 
+@pytest.mark.parametrize("key_form", ["NFC", "NFKC", "NFKD"])
+def test_standard_graph_equals_predict_for_random_texts(tmp_path, key_form):
+    parts = [
+        *"0012579--.., 'eE+ßẞsS*\uff15\u2212aAêệ\u0301\u0323\0\n\u2469\u2026㈱ｶﾞガ한ΣςİǰK",
+        "e+1",
+        "NA",
+    ]
+    generator = random.Random(0)
+    cells = ["".join(generator.choices(parts, k=generator.randrange(5))) for _ in range(3000)]
+    values = *dict.fromkeys(cells[:300]), (long_value := "Ä" * 70)
+    cells += [
+        change(value) for value in values for change in (str.upper, str.swapcase, "{}x".format)
+    ]
+    cells += [" " * 99 + long_value.lower() + " " * 99, long_value + " " * 99 + "a", "1.0082099E7"]
+    quantity = NumericFeature("code", (-1e3, 0.0, 1e3, 1e9), (-1.0, 0.0, 1.0, 2.0))
+    feature = CategoricalFeature(
+        "code",
+        values[:20],
+        values[20:],
+        quantity,
+        has_long_codes=True,
+        folds_sharp_s=True,
+        key_form=key_form,
+    )
+    table = pa.table({"code": [normalize(f, c) for c in cells for f in ("NFD", "NFKC")] + cells})
+    model = create_basis_model(FeatureSpec((feature,)))
+    assert_onnx_equals_predict(tmp_path / "model.onnx", model, table, is_standard=True)
+
+
 def test_standard_operators_are_refused_for_a_column_with_buckets(tmp_path):
     with pytest.raises(FedaucError, match=r"column 'mcc'.*features\.public"):
         export_onnx(fit_model(tmp_path, *COLUMNS[1]), tmp_path / "m.onnx", standard_operators=True)
@@ -179,7 +211,15 @@ def test_standard_operators_are_refused_for_a_column_with_buckets(tmp_path):
 def test_public_graph_scores_listed_values_in_the_reference_evaluator(tmp_path, column, values):
     model = fit_model(tmp_path, column, values, public=(column,))
     export_onnx(model, path := tmp_path / "model.onnx", standard_operators=True)
-    cells = [*map(str, values), "", "unseen", "5000"]
+    cells = [
+        *map(str, values),
+        "",
+        "unseen",
+        "5000",
+        "5,411.0",
+        f" {values[7]}. ".upper(),
+        "Cafe\u0301 STRASSE",
+    ]
     (actual,) = ReferenceEvaluator(str(path)).run(None, {column: np.array(cells, object)})
     np.testing.assert_allclose(actual, predict_table(model, pa.table({column: cells})), atol=1e-5)
 

@@ -28,8 +28,8 @@ def export_onnx(
 ) -> None:
     """`false_positive_rate` adds the output `alert`, and `fraud_rate` adds `probability`.
 
-    With `standard_operators`, the graph needs no operator of ONNX Runtime, and matches a text only
-    if it is spelled exactly as the model lists it.
+    With `standard_operators`, the graph needs no operator of ONNX Runtime. The model must then list
+    every text that has a weight.
     """
     builder = GraphBuilder()
     inputs = add_encoded_inputs(builder, model.feature_spec, standard_operators)

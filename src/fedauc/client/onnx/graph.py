@@ -97,18 +97,17 @@ class GraphBuilder:
         """`add_step` maps the states and int64 columns to new states and the results' columns."""
         input_types = [TensorProto.INT64] * (len(states) + len(matrices))
         body = self._create_subgraph(add_step, input_types, TensorProto.INT64, [None])
-        result_count = len(body.output) - len(states)
-        return self.add_outputs(
-            "Scan",
-            states + matrices,
-            len(body.output),
-            body=body,
-            num_scan_inputs=len(matrices),
-            scan_input_axes=[1] * len(matrices),
-            scan_output_axes=[1] * result_count,
-            scan_input_directions=[int(is_reversed)] * len(matrices),
-            scan_output_directions=[int(is_reversed)] * result_count,
-        )[len(states) :]
+
+        # ONNX's reference evaluator scans only forwards, and only along the first axis.
+        def order_rows(matrix: str) -> str:
+            bounds = (self.add_integers([value]) for value in (-1, -(1 << 62), 0, -1))
+            return self.add_node("Slice", matrix, *bounds) if is_reversed else matrix
+
+        inputs = [order_rows(self.add_node("Transpose", matrix)) for matrix in matrices]
+        outputs = self.add_outputs(
+            "Scan", states + inputs, len(body.output), body=body, num_scan_inputs=len(matrices)
+        )
+        return [self.add_node("Transpose", order_rows(item)) for item in outputs[len(states) :]]
 
     def map_rows(self, add_value: Callable[[str], list[str]], matrix: str) -> str:
         """Return the vector of one float64 value per row of the float32 `matrix`."""

@@ -1,6 +1,6 @@
 """Computes `ValueMatcher.hash_text` and `parse_code` in an ONNX graph.
 
-Standard ONNX cannot read the characters of a string, so this uses two of ONNX Runtime's operators.
+Two of ONNX Runtime's operators read the characters of a text, or else `characters.py` does.
 Texts become a matrix of character hashes, with one row per text, padded with spaces. Each
 matrix has texts of similar lengths, so that memory follows the sum of the lengths.
 """
@@ -10,6 +10,7 @@ import re
 import numpy as np
 from onnx import TensorProto
 
+from fedauc.client.onnx.characters import CharacterReader, format_class, list_sources
 from fedauc.client.onnx.graph import RUNTIME_DOMAIN, GraphBuilder
 from fedauc.client.onnx.normalization import add_normalization
 from fedauc.data.features import spellings
@@ -35,7 +36,8 @@ def add_hashes(builder: GraphBuilder, texts: str, rules: KeyRules) -> tuple[str,
 
     def add_group(hashes: str, codes: str, group: str) -> list[str]:
         indexes = apply("Compress", positions, apply("Equal", groups, group), axis=0)
-        results = _hash_group(builder, apply("Gather", texts, indexes), rules)
+        group_texts = apply("Gather", texts, indexes)
+        results = _hash_group(builder, group_texts, _read_characters(builder, group_texts), rules)
         return [
             apply("ScatterElements", state, indexes, builder.add_cast(result, TensorProto.DOUBLE))
             for state, result in zip((hashes, codes), results, strict=True)
@@ -44,6 +46,24 @@ def add_hashes(builder: GraphBuilder, texts: str, rules: KeyRules) -> tuple[str,
     zeros = apply("Expand", builder.add_constant(0.0), size)
     hashes, codes = builder.fold_values(add_group, [zeros, zeros], apply("Unique", groups))
     return builder.add_cast(hashes, TensorProto.INT64), builder.add_cast(codes)
+
+
+def add_standard_hashes(
+    builder: GraphBuilder, texts: str, rules: KeyRules, reader: CharacterReader
+) -> tuple[str, str]:
+    """Return what `add_hashes` does for the texts that `reader` can read."""
+    texts, _, sources = builder.add_outputs("Unique", [texts], 3)
+    texts = reader.replace_long_texts(texts)
+    hashes, codes = _hash_group(builder, texts, reader.read_characters(texts), rules)
+    codes = builder.add_cast(codes)
+    return builder.add_node("Gather", hashes, sources), builder.add_node("Gather", codes, sources)
+
+
+def _read_characters(builder: GraphBuilder, texts: str) -> str:
+    options = {"separators": [""], "mark": 0, "mincharnum": 1, "pad_value": " "}
+    characters = builder.add_node("Tokenizer", texts, domain=RUNTIME_DOMAIN, **options)
+    codes = builder.add_node("MurmurHash3", characters, domain=RUNTIME_DOMAIN, positive=1)
+    return builder.add_cast(codes, TensorProto.INT64)
 
 
 def _group_texts(builder: GraphBuilder, texts: str) -> str:
@@ -60,8 +80,8 @@ def _group_texts(builder: GraphBuilder, texts: str) -> str:
     return groups
 
 
-def _hash_group(builder: GraphBuilder, texts: str, rules: KeyRules) -> tuple[str, str]:
-    characters = _CharacterMatrix(builder, texts, rules.form)
+def _hash_group(builder: GraphBuilder, texts: str, matrix: str, rules: KeyRules) -> tuple[str, str]:
+    characters = _CharacterMatrix(builder, texts, matrix, rules.form)
     is_number, number_hashes, codes = characters.read_numbers(rules)
     hashes = builder.add_node("Where", is_number, number_hashes, characters.hash_texts(rules))
     hashes = builder.add_node("Mod", hashes, builder.add_integers(HASH_MODULUS))
@@ -72,13 +92,10 @@ def _hash_group(builder: GraphBuilder, texts: str, rules: KeyRules) -> tuple[str
 class _CharacterMatrix:
     """A value per text is a matrix of one column."""
 
-    def __init__(self, builder: GraphBuilder, texts: str, form: KeyForm) -> None:
+    def __init__(self, builder: GraphBuilder, texts: str, codes: str, form: KeyForm) -> None:
         self._builder, self._apply_operator = builder, builder.apply_operator
         self._texts = builder.add_node("Unsqueeze", texts, builder.add_integers([1]))
-        options = {"separators": [""], "mark": 0, "mincharnum": 1, "pad_value": " "}
-        characters = builder.add_node("Tokenizer", texts, domain=RUNTIME_DOMAIN, **options)
-        codes = builder.add_node("MurmurHash3", characters, domain=RUNTIME_DOMAIN, positive=1)
-        codes = add_normalization(builder, self._cast_to_integers(codes), form)
+        codes = add_normalization(builder, codes, form)
         self._unfolded_codes = codes
         folding = {
             hash_character(source): hash_character(folded)
@@ -218,9 +235,7 @@ def _build_raw_pattern(folded_pattern: str) -> str:
     """Return an RE2 pattern for the texts whose `fold_text` matches `folded_pattern`."""
 
     def build_class(folded: str) -> str:
-        folding = spellings.map_folded_characters()
-        sources = [*folded, *(source for source in folding if folding[source] in folded)]
-        return "[" + "".join(f"\\x{{{ord(source):x}}}" for source in sources) + "]"
+        return format_class(list_sources(folded))
 
     def replace_token(match: re.Match[str]) -> str:
         if match["syntax"]:

@@ -13,7 +13,7 @@ import numpy as np
 from onnx import TensorProto
 
 from fedauc.client.onnx.graph import GraphBuilder
-from fedauc.client.onnx.values import add_exact_matches, add_matches
+from fedauc.client.onnx.values import add_matches
 from fedauc.data.features.spec import (
     LOOKUP_INPUT_UNIT,
     CategoricalFeature,
@@ -30,7 +30,7 @@ def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec, is_standard: bo
     numbers: dict[int, str] = {}
     blocks: Blocks = {}
     categorical = [f for f in spec.features if isinstance(f, CategoricalFeature)]
-    matches = (add_exact_matches if is_standard else add_matches)(builder, categorical)
+    matches = add_matches(builder, categorical, is_standard)
     offsets = accumulate((feature.width for feature in spec.features), initial=0)
     for feature, offset in zip(spec.features, offsets, strict=False):
         if isinstance(feature, NumericFeature):

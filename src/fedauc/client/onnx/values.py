@@ -6,10 +6,11 @@ from typing import NamedTuple
 from onnx import TensorProto
 
 from fedauc.client.model_file import ModelFileError
+from fedauc.client.onnx.characters import CharacterReader
 from fedauc.client.onnx.graph import ML_DOMAIN, GraphBuilder
-from fedauc.client.onnx.hashes import add_hashes
+from fedauc.client.onnx.hashes import add_hashes, add_standard_hashes
 from fedauc.data.features.spec import CategoricalFeature
-from fedauc.data.features.spellings import MAX_CODE_DIGITS, MISSING_CATEGORY
+from fedauc.data.features.spellings import MISSING_CATEGORY, CategoryMatcher
 from fedauc.data.features.value_matching import KeyRules, ValueMatcher
 
 _UNMATCHED = -2  # -1 is a result: the cell has neither a value nor a bucket.
@@ -20,45 +21,32 @@ class Match(NamedTuple):
     codes: str | None  # Those of `ValueMatcher.parse_code`, if the feature has a quantity.
 
 
-def add_matches(builder: GraphBuilder, features: list[CategoricalFeature]) -> dict[str, Match]:
+def add_matches(
+    builder: GraphBuilder, features: list[CategoricalFeature], is_standard: bool
+) -> dict[str, Match]:
     """A node costs microseconds whatever its size, so all columns with equal rules share them."""
     groups: dict[KeyRules, list[CategoricalFeature]] = defaultdict(list)
     for feature in features:
+        if is_standard and feature.has_unlisted_values:
+            raise ModelFileError(
+                f"column {feature.column!r} has weights for values that the model does not list, "
+                "and standard ONNX cannot hash every text; train with it under features.public"
+            )
         groups[feature.get_matcher().rules].append(feature)
     return {
         feature.column: match
         for rules, group in groups.items()
-        for feature, match in zip(group, _match_group(builder, group, rules), strict=True)
+        for feature, match in zip(
+            group, _match_group(builder, group, rules, is_standard), strict=True
+        )
     }
 
 
-def add_exact_matches(
-    builder: GraphBuilder, features: list[CategoricalFeature]
-) -> dict[str, Match]:
-    """Use only standard operators, which cannot read the characters of a text."""
-    matches = {}
-    for feature in features:
-        if feature.has_unlisted_values:
-            raise ModelFileError(
-                f"column {feature.column!r} has weights for values that the model does not list, "
-                "and standard ONNX cannot hash text; train with it under features.public"
-            )
-        codes = None
-        if feature.quantity:
-            pattern = rf"-?\d{{1,{MAX_CODE_DIGITS}}}"
-            is_code = builder.add_node("RegexFullMatch", feature.column, pattern=pattern)
-            not_a_number = builder.add_constant("NaN", object)
-            codes = builder.add_node("Where", is_code, feature.column, not_a_number)
-            codes = builder.add_cast(builder.add_cast(codes, TensorProto.DOUBLE))
-        matches[feature.column] = Match(_match_listed_texts(builder, feature, -1), codes)
-    return matches
-
-
 def _match_group(
-    builder: GraphBuilder, features: list[CategoricalFeature], rules: KeyRules
+    builder: GraphBuilder, features: list[CategoricalFeature], rules: KeyRules, is_standard: bool
 ) -> list[Match]:
     add_node, add_integers = builder.add_node, builder.add_integers
-    exact_indexes = [_match_listed_texts(builder, feature, _UNMATCHED) for feature in features]
+    exact_indexes = [_match_listed_texts(builder, feature) for feature in features]
     # Hashing is slow, so it skips each cell that has an exact match and needs no quantity.
     is_hashed = add_node("Equal", builder.stack_vectors(exact_indexes), add_integers(_UNMATCHED))
     has_quantity = builder.add_constant([[bool(feature.quantity)] for feature in features], bool)
@@ -67,7 +55,12 @@ def _match_group(
     # The first text keeps both dimensions of the character matrix above 0.
     placeholder = builder.add_constant(["?"], object)
     texts = add_node("Concat", placeholder, add_node("Compress", texts, is_hashed, axis=0), axis=0)
-    hashes, codes = add_hashes(builder, texts, rules)
+    if is_standard:
+        matchers = (CategoryMatcher(feature.get_matcher().values) for feature in features)
+        reader = CharacterReader(builder, (key for m in matchers for key in m.indexes_by_key))
+        hashes, codes = add_standard_hashes(builder, texts, rules, reader)
+    else:
+        hashes, codes = add_hashes(builder, texts, rules)
     sources = add_node("CumSum", builder.add_cast(is_hashed, TensorProto.INT64), add_integers(0))
     sources = add_node("Reshape", sources, add_integers([len(features), -1]))
 
@@ -81,7 +74,7 @@ def _match_group(
     return matches
 
 
-def _match_listed_texts(builder: GraphBuilder, feature: CategoricalFeature, default: int) -> str:
+def _match_listed_texts(builder: GraphBuilder, feature: CategoricalFeature) -> str:
     matcher = feature.get_matcher()
     texts = sorted({MISSING_CATEGORY, *matcher.indexes_by_text})
     return builder.add_node(
@@ -90,7 +83,7 @@ def _match_listed_texts(builder: GraphBuilder, feature: CategoricalFeature, defa
         domain=ML_DOMAIN,
         keys_strings=texts,
         values_int64s=list(map(matcher.find_index, texts)),
-        default_int64=default,
+        default_int64=_UNMATCHED,
     )
 
 

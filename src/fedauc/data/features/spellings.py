@@ -28,7 +28,7 @@ PLAIN_PUNCTUATION = {
     **dict.fromkeys("\u201c\u201d\u201e", '"'),
     **dict.fromkeys("\u2010\u2013\u2014\u2212", "-"),
 }
-_FOLDED_CODE_POINTS = range(0x30000)  # No later character has a case or a compatibility form.
+FOLDED_CODE_POINTS = range(0x30000)  # No later character has a case or a compatibility form.
 # A comma before exactly three digits separates groups, and any other comma is a decimal mark.
 POINT_NUMBER = r"-?(?:\d+|[1-9]\d{0,2}(?:[,' ]\d{3})+)(?:\.\d+)?"
 COMMA_NUMBER = r"-?\d+,\d+"
@@ -182,5 +182,5 @@ def _fold_character(character: str) -> str:
 @cache
 def map_folded_characters() -> dict[str, str]:
     """Map each character that `fold_text` changes to its replacement."""
-    pairs = ((character, _fold_character(character)) for character in map(chr, _FOLDED_CODE_POINTS))
+    pairs = ((character, _fold_character(character)) for character in map(chr, FOLDED_CODE_POINTS))
     return {character: folded for character, folded in pairs if folded != character}
