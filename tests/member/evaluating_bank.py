@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.api import predict_table
-from fedauc.data.features.hash_filter import create_reference_filter
+from fedauc.data.features.reference_filters import ReferenceFilterBuilder
 from fedauc.data.features.spec import FeatureSettings
 from fedauc.data.partitions.loading import read_holdout
 from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask, create_layout
@@ -63,7 +63,8 @@ def create_model(directory, id_column="id", ignore=(), channels=CHANNELS, **sett
 def create_task(model, job_ids, **settings):
     layout = create_layout(EvaluationSettings(version=model.version, **settings), model.metrics)
     stored = StoredModel(**msgspec.structs.asdict(model))
-    known = create_reference_filter(model.feature_spec.split, bool(model.feature_spec.id_column))
+    (builder := ReferenceFilterBuilder()).add_table(model.feature_spec)
+    known = builder.create_filters()
     return EvaluationTask(layout, encode_stored_model(stored), tuple(job_ids), known)
 
 

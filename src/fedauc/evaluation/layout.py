@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.thresholds import Threshold
-from fedauc.data.features.hash_filter import HashFilter
+from fedauc.data.features.reference_filters import ReferenceFilter
 
 SPACED_EDGE_COUNT = 4096  # Ordinary scores then need no `refinement`.
 RANGE_MARGIN = 0.5  # Of the held-out scores' range, on each side.
@@ -126,5 +126,5 @@ class EvaluationTask(msgspec.Struct, frozen=True, omit_defaults=True):
     layout: Layout
     model: bytes = b""  # An encoded `StoredModel`. Members keep their scores for a refinement.
     trained_job_ids: tuple[int, ...] = ()  # The version's job and its ancestors, from the newest.
-    reference_filter: HashFilter | None = None  # See `splitting/reference_filter.py`.
+    reference_filters: tuple[ReferenceFilter, ...] = ()
     ignorable_fields: tuple[str, ...] = ()  # See `fedauc.wire`.

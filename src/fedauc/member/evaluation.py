@@ -1,5 +1,6 @@
 """Scores the rows that did not train a version, within the member's consent, and counts them."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError
 from contextlib import contextmanager
@@ -19,6 +20,7 @@ from fedauc.data.encoding.labels import LabelReader
 from fedauc.data.encoding.ranges import check_ranges
 from fedauc.data.encoding.segments import SegmentMatcher
 from fedauc.data.errors import DataError
+from fedauc.data.features.reference_filters import HashedColumns
 from fedauc.data.splitting.reference_filter import has_reference_rows, hash_fraud_rows
 from fedauc.data.splitting.row_hashes import Hashes, exclude_columns
 from fedauc.data.storage.base import SourceFile, StorageError, download_files
@@ -152,7 +154,7 @@ def _collect_file_error(errors: list[DataError]) -> Iterator[None]:
 class _FileCounts:
     def __init__(self) -> None:
         self.row_counts = np.zeros(2, np.int64)  # Of the ambiguous rows, and of the new ones.
-        self.fraud_hashes: list[Hashes] = []  # Of the new rows.
+        self.fraud_hashes: dict[HashedColumns, list[Hashes]] = defaultdict(list)  # Of new rows.
 
 
 class _RowReader:
@@ -175,7 +177,11 @@ class _RowReader:
                 "the member's owner can run `fedauc allow --column`"
             )
         # An older ancestor's columns may have left the exports, or the consent.
-        older_columns = exclude_columns(row_filter.columns, own_columns + other_columns)
+        self._hashed_columns = list(dict.fromkeys(item.columns for item in task.reference_filters))
+        older_columns = [name for item in self._hashed_columns for name in item.list_columns()]
+        older_columns = exclude_columns(
+            row_filter.columns + older_columns, own_columns + other_columns
+        )
         withheld_columns += consent.list_refused_columns(older_columns)
         names = [model.label, *other_columns, *older_columns, *filter(None, [spec.id_column])]
         self.columns = exclude_columns([*spec.column_names, *names[1:]], withheld_columns)
@@ -186,7 +192,7 @@ class _RowReader:
         )
         self.consent, self.row_counts = consent, _FileCounts().row_counts
         self.shared_file_count = 0  # Of the files that have reference rows.
-        self._is_cancelled, self._reference_filter = is_cancelled, task.reference_filter
+        self._is_cancelled, self._reference_filters = is_cancelled, task.reference_filters
         self._model, self._settings, self._csv = model, settings, config.csv
         self._scorer, self._row_filter = Scorer(model, config.allowed_modules), row_filter
         values = settings.segment_values
@@ -196,11 +202,10 @@ class _RowReader:
     def store_file(self, file: SourceFile, store: RowStore) -> bool:
         """Add the labelled rows that did not train the version, unless the file is left out."""
         store.add_file(self._score_rows(file, counts := _FileCounts()))
-        hashes = counts.fraud_hashes
-        if (
-            (known := self._reference_filter)
-            and hashes
-            and has_reference_rows(known, np.vstack(hashes))
+        hashes = {columns: np.vstack(parts) for columns, parts in counts.fraud_hashes.items()}
+        if hashes and any(
+            has_reference_rows(item.hash_filter, hashes[item.columns])
+            for item in self._reference_filters
         ):
             store.remove_last_file()
             self.shared_file_count += 1
@@ -225,9 +230,10 @@ class _RowReader:
                 has_noted_id, is_ambiguous, ids = self._row_filter.mark_rows(batch, columns, inputs)
                 is_new = ~(has_noted_id | is_ambiguous)
                 counts.row_counts += is_ambiguous.sum(), is_new.sum()
-                if self._reference_filter and len(indexes := np.flatnonzero(is_new & labels)):
-                    hashes = hash_fraud_rows(batch.take_rows(indexes), spec)
-                    counts.fraud_hashes.append(hashes)
+                if len(indexes := np.flatnonzero(is_new & labels)):
+                    fraud_rows = batch.take_rows(indexes)
+                    for item in self._hashed_columns:
+                        counts.fraud_hashes[item].append(hash_fraud_rows(fraud_rows, item))
                 scores = self._scorer.compute_scores(inputs)
                 rows = labels, scores, self._read_segments(batch), self._read_amounts(batch)
                 yield ScoredRows(*rows).take_rows(is_new), ids[is_new]

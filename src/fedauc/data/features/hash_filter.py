@@ -11,8 +11,6 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.data.features.split import Split
-
 FALSE_MATCH_RATE = 0.01
 # A row takes 4 bytes in the job's log entry, and about 1.3 in each member's copy.
 MAX_FILTER_ROW_COUNT = 1 << 20
@@ -66,14 +64,3 @@ def create_hash_filter(
     # Without the counts, NumPy would use a hash table, which is ten times slower than its sort.
     prefixes = np.unique_counts(hashes >> np.uint64(64 - bit_count)).values.astype(np.int64)
     return HashFilter(bit_count, np.diff(prefixes, prepend=0).astype("<u4").tobytes())
-
-
-def create_reference_filter(split: Split | None, has_ids: bool) -> HashFilter | None:
-    """See `splitting/reference_filter.py`. Return None if values often match by chance."""
-    if not (split and split.trained_row_hashes):
-        return None
-    hashes = np.frombuffer(split.trained_row_hashes, "<u8")
-    if has_ids:
-        return create_hash_filter(hashes, FALSE_MATCH_RATE**0.5)
-    is_unique = (split.chance_match_share or 1) < MAX_CHANCE_MATCH_SHARE
-    return create_hash_filter(hashes) if is_unique else None

@@ -1,8 +1,8 @@
-"""Shows a member that a file has reference rows of the held-out table, which have trained.
+"""Shows a member that a file has reference rows of a held-out table, which have trained.
 
-`create_reference_filter` covers the job's trained fraud rows. Like the report rows' filter, it
-also matches about 1% of other rows, so it shows only a file in which many rows match. A row with an
-ID must match by its ID and by its values, because two sources may use the same IDs by accident.
+Like the report rows' filter, a `ReferenceFilter` also matches about 1% of other rows, so it shows
+only a file in which many rows match. A row with an ID must match by its ID and by its values,
+because two sources may use the same IDs by accident.
 """
 
 import numpy as np
@@ -14,19 +14,19 @@ from fedauc.data.features.hash_filter import (
     HashFilter,
     compute_excess_errors,
 )
-from fedauc.data.features.spec import FeatureSpec
+from fedauc.data.features.reference_filters import HashedColumns
 from fedauc.data.features.split import SplitRule
 from fedauc.data.splitting.row_hashes import Hashes, hash_rows
 
 MIN_SHARED_SHARE = 0.02  # Of a file's fraud rows. Fewer change its figures less than its absence.
 
 
-def hash_fraud_rows(batch: Batch, spec: FeatureSpec) -> Hashes:
+def hash_fraud_rows(batch: Batch, columns: HashedColumns) -> Hashes:
     """Return [row_count, 1 or 2]: the hashes of the values, and of the ID."""
-    rules = [SplitRule(tuple(spec.column_names), None, 0.0)]
-    rules += [SplitRule((), None, 0.0, id_column=spec.id_column)] if spec.id_column else []
-    columns, expands_floats = batch.cells.column_names, bool(spec.expands_float_ids)
-    return np.stack([hash_rows(batch, rule, columns, expands_floats) for rule in rules], axis=1)
+    rules = [SplitRule(columns.names, None, 0.0)]
+    rules += [SplitRule((), None, 0.0, id_column=columns.id_column)] if columns.id_column else []
+    arguments = batch.cells.column_names, columns.expands_float_ids
+    return np.stack([hash_rows(batch, rule, *arguments) for rule in rules], axis=1)
 
 
 def has_reference_rows(hash_filter: HashFilter, hashes: Hashes) -> bool:

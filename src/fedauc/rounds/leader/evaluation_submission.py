@@ -1,9 +1,12 @@
 """The records that queue and start an evaluation. It is a trial with one round and no table."""
 
+import math
+from collections.abc import Callable
+
 import msgspec
 from msgspec.structs import replace
 
-from fedauc.data.features.hash_filter import create_reference_filter
+from fedauc.data.features.reference_filters import ReferenceFilter, ReferenceFilterBuilder
 from fedauc.evaluation.holders import IGNORABLE_FIELD, add_absence_bin
 from fedauc.evaluation.layout import EvaluationTask, create_layout
 from fedauc.evaluation.validity import UNIT_NORMS, complete_ceilings
@@ -11,6 +14,7 @@ from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Job, SubmitEvaluation
 from fedauc.protocol.promoted_model import encode_stored_model
 from fedauc.protocol.stored_model import create_member_spec
+from fedauc.rounds.leader.driver import Steps
 from fedauc.rounds.state.model_state import ModelState
 from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import JobDescription, JobQueued, JobStarted
@@ -67,19 +71,19 @@ def create_evaluation_record(
 
 
 def start_evaluation(
-    queued: JobQueued, state: ModelState, reader: RecordReader, wall_time: float
-) -> JobStarted:
+    queued: JobQueued, state: ModelState, reader: RecordReader, get_wall_time: Callable[[], float]
+) -> Steps[JobStarted]:
     assert queued.evaluation is not None
     model = replace(reader.read_model(queued.evaluation.version), feature_spec=queued.feature_spec)
     ancestry = _list_ancestry(state, model.version)
-    spec = reader.read_description(reader.find_job(model.version)).feature_spec
+    reference_filters = yield from _create_reference_filters(reader, ancestry)
     layout = create_layout(queued.evaluation, model.metrics)
     task = EvaluationTask(
         add_absence_bin(layout) if layout.segment_count else layout,
         encode_stored_model(model),
         tuple(job.job_id for job in ancestry),
-        create_reference_filter(spec.split, bool(spec.id_column)),
-        ignorable_fields=("trained_job_ids", "reference_filter", IGNORABLE_FIELD),
+        reference_filters,
+        ignorable_fields=("trained_job_ids", "reference_filters", IGNORABLE_FIELD),
     )
     ceilings = _list_ceilings(state)
     plan = TrainingPlan(
@@ -106,7 +110,7 @@ def start_evaluation(
         is_waiting_round=True,
     )
     fields = {name: getattr(queued, name) for name in JobDescription.__struct_fields__}
-    fields |= {"submitted_at": wall_time, "author": msgspec.UNSET, "row_ceilings": ceilings}
+    fields |= {"submitted_at": get_wall_time(), "author": msgspec.UNSET, "row_ceilings": ceilings}
     fields["members"] = state.list_active_members()
     return JobStarted(**fields, plan=plan, snapshot=snapshot, chunk_indexes={}, chunk_digests=[])
 
@@ -121,6 +125,18 @@ def _list_ancestry(state: ModelState, version: int) -> list[Job]:
                 break
             version = job.parent_version
     return ancestry
+
+
+def _create_reference_filters(
+    reader: RecordReader, ancestry: list[Job]
+) -> Steps[tuple[ReferenceFilter, ...]]:
+    builder = ReferenceFilterBuilder()
+    for job in ancestry:
+        builder.add_table(reader.read_description(job).feature_spec)
+        if builder.is_full() or job is ancestry[-1]:
+            break
+        yield -math.inf  # A job's record can have megabytes, so let the event loop run.
+    return builder.create_filters()
 
 
 def _list_trained_job_ids(

@@ -219,7 +219,9 @@ class QueuedStart:
         queued = reader.read_queued_job(job)
         require_members(state)
         if queued.evaluation:
-            self.record = start_evaluation(queued, state, reader, environment.get_wall_time())
+            self.record = yield from start_evaluation(
+                queued, state, reader, environment.get_wall_time
+            )
             return
         request = SubmitJob(
             spec=replace(msgspec.convert(queued.settings, JobSpec), model=queued.model_settings),
