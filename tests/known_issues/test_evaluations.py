@@ -1,7 +1,6 @@
 """What an evaluation still counts or reveals."""
 
 from contextlib import suppress
-from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -16,7 +15,6 @@ from fedauc.member.trained_rows import UnknownRowsError
 from testing.count_sums import METRICS, create_rows, get_counts, sum_counts
 from tests.evaluation.sequences import MIN_ROWS, create_fraud_rows, evaluate_rows
 from tests.member.evaluating_bank import EvaluatingBank, create_model, draw_day
-from tests.rounds.leader.interrupted_evaluations import ALL_MEMBERS, Evaluations
 
 
 def expect_failure(reason):
@@ -39,35 +37,6 @@ def test_evaluation_with_15_exchanged_rows_is_refused():
     rows, results = create_fraud_rows(np.random.default_rng(0), np.zeros(215, int)), []
     evaluate_rows(results, rows.take_rows(np.arange(300)))
     assert evaluate_rows(results, rows.take_rows(np.r_[:100, 115:315])) is None
-
-
-LOST_PARTS_MARK = expect_failure("the log has only the members' row counts of a lost sum")
-
-
-@pytest.mark.parametrize("interruption", [None, pytest.param("restart", marks=LOST_PARTS_MARK)])
-@pytest.mark.parametrize("part", ["segment", "amount"])
-def test_part_that_has_gained_one_row_is_withheld(monkeypatch, part, interruption):
-    """Each member gains 20 fraud rows. One of all those is in segment b, and has an amount."""
-
-    def compute_update(fraud_count, layout, member_index):
-        indexes = np.arange(200 + fraud_count)
-        is_in_part = (indexes < 230) & (indexes % 2 == 0) | (indexes == 230) & (member_index == 0)
-        labels = indexes >= 200
-        rows = create_rows(labels, np.random.default_rng(member_index).normal(labels))
-        rows = rows._replace(segment_indexes=is_in_part * 1 if part == "segment" else indexes * 0)
-        return count_rows(layout, rows._replace(amounts=is_in_part * 1.0), None)
-
-    options = {"segment_column": "x", "segment_values": ("a", "b")}
-    evaluations = Evaluations(monkeypatch, **options, weight_column="amount")
-    evaluations.compute_update = partial(compute_update, 30)
-    evaluations.count_rows(ALL_MEMBERS, interruption)
-    evaluations.compute_update = partial(compute_update, 50)
-    job = evaluations.count_rows(ALL_MEMBERS)
-    result = evaluations.system.coordinator.get_model().record_reader.read_evaluation(job)
-    if part == "segment":
-        assert result.segments["b"].fraud_row_count is None
-    else:
-        assert all(item.weighted_recall is None for item in result.thresholds)
 
 
 @pytest.mark.parametrize("has_screener", [True, False])

@@ -24,7 +24,7 @@ from fedauc.data.encoding.segments import SegmentKey, SegmentMatcher
 from fedauc.data.features.spec import FeatureSpec, normalize_column_name
 from fedauc.evaluation.differences import RowCounts
 from fedauc.evaluation.layout import CountVectors, EvaluationSettings, Layout
-from fedauc.evaluation.result import EvaluationResult
+from fedauc.evaluation.result import EvaluationResult, OpenedParts
 
 MAX_COMPARED_PART_COUNT = 10  # Every union of that many parts is compared.
 
@@ -58,30 +58,30 @@ class OpeningHistory:
         self, result: EvaluationResult, amount_row_counts: Sequence[int], sketches: bytes
     ) -> None:
         """The arguments are fields of `EvaluationCommitted`."""
-        self.sketches.append(sketches)
         counts = {member.name: member.row_counts for member in result.members}
-        self.row_counts[result.job_id], settings = counts, result.settings
-        if _is_same_column(settings.segment_column, self._settings.segment_column):
-            for key, value in zip(self._list_keys(settings), settings.segment_values, strict=True):
-                figures = result.segments[value]
-                for index, size in enumerate(
-                    [figures.fraud_row_count, figures.legitimate_row_count]
-                ):
+        self.row_counts[result.job_id], total = counts, result.fraud_row_count
+        segments = map(result.segments.__getitem__, result.settings.segment_values)
+        sizes = [(item.fraud_row_count or 0, item.legitimate_row_count or 0) for item in segments]
+        alerts = [*(round((item.recall or 0) * total) for item in result.thresholds), total]
+        scores = [*(item.score for item in result.thresholds), -math.inf]
+        is_opened = [item.weighted_recall is not None for item in result.thresholds]
+        is_opened.append(any(is_opened) or any(amount_row_counts))
+        amounts = compress(zip(scores, amount_row_counts or alerts, alerts, strict=True), is_opened)
+        self.add_parts(counts, OpenedParts(result.settings, sizes, list(amounts), sketches))
+
+    def add_parts(self, counts: RowCounts, parts: OpenedParts) -> None:
+        """The sum need not have a result."""
+        self.sketches.append(parts.sketches)
+        if _is_same_column(parts.settings.segment_column, self._settings.segment_column):
+            keys = self._list_keys(parts.settings)
+            for key, sizes in zip(keys, parts.segment_sizes, strict=True):
+                for index, size in enumerate(sizes):
                     if size:
                         rows = _create_row_set(counts, index)
                         self._segments[index].setdefault(rows, {})[key] = size
-        if _is_same_column(settings.weight_column, self._settings.weight_column):
-            total = result.fraud_row_count
-            alerts = [*(round((item.recall or 0) * total) for item in result.thresholds), total]
-            pairs = np.array([amount_row_counts or alerts, alerts]).T
-            opened = {
-                item.score: pair
-                for item, pair in zip(result.thresholds, pairs, strict=False)
-                if item.weighted_recall is not None
-            }
-            if opened:
-                amounts = self._amounts.setdefault(_create_row_set(counts, 0), {})
-                amounts |= opened | {-math.inf: pairs[-1]}
+        if _is_same_column(parts.settings.weight_column, self._settings.weight_column):
+            for score, *pair in parts.amounts:
+                self._amounts.setdefault(_create_row_set(counts, 0), {})[score] = np.array(pair)
 
     def list_openings(self, current: RowCounts) -> Openings:
         return Openings(
@@ -120,6 +120,25 @@ def select_opened_counts(
     if layout.settings.weight_column:
         is_opened.amounts[0, _select_amounts(layout, sums, openings.amounts, min_sum_rows)] = True
     return is_opened
+
+
+def describe_parts(
+    layout: Layout, sums: CountVectors, is_opened: CountVectors, sketches: bytes
+) -> OpenedParts:
+    """`is_opened` is the result of `select_opened_counts`."""
+    sizes = (sums.segment_totals * is_opened.segments[..., 0]).T.tolist()
+    scores, pairs = _count_alerts(layout, sums)
+    amounts = [(score, *pair) for score, pair in zip(scores, pairs.tolist(), strict=True)]
+    amounts = list(compress(amounts, is_opened.amounts[0, :, 0]))
+    return OpenedParts(layout.settings, list(map(tuple, sizes)), amounts, sketches)
+
+
+def _count_alerts(layout: Layout, sums: CountVectors) -> tuple[list[float], NDArray[np.int64]]:
+    """Return the keys and the values of `Amounts`, for each threshold and then for all rows."""
+    scores = [*(threshold.score for threshold in layout.thresholds), -math.inf]
+    alerts = [sums.histograms[0, first:].sum() for first in (*layout.first_alert_bins, 0)]
+    # A member of fedauc 0.5.0 does not count its rows with an amount, so all rows are compared too.
+    return scores, np.array([sums.amount_row_counts[0], alerts]).T
 
 
 def _select_segments(
@@ -168,10 +187,7 @@ def _select_amounts(
     """The thresholds that are nearest to `ALERT_RATE` take precedence."""
     if sums.amount_row_counts[0, -1] < min_sum_rows:
         return []
-    scores = [*(threshold.score for threshold in layout.thresholds), -math.inf]
-    alerts = [sums.histograms[0, first:].sum() for first in (*layout.first_alert_bins, 0)]
-    # A member of fedauc 0.5.0 does not count its rows with an amount, so all rows are compared too.
-    pairs = np.array([sums.amount_row_counts[0], alerts]).T
+    scores, pairs = _count_alerts(layout, sums)
     known, *others = ({math.inf: np.zeros(2, np.int64)} | amounts for amounts in earlier)
 
     def list_bands(opened: Amounts, low: float, high: float) -> list[list[int]]:

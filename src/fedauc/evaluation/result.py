@@ -47,6 +47,16 @@ class MemberCounts(msgspec.Struct, frozen=True):
     detail: str = ""
 
 
+class OpenedParts(msgspec.Struct, frozen=True):
+    """The row counts of the segments and amounts that one sum opens. See `disclosure.py`."""
+
+    settings: EvaluationSettings
+    segment_sizes: list[tuple[int, int]]  # By segment and class. It is 0 where one stays closed.
+    # Each opened amount's threshold, its fraud alerts that have an amount, and all of them.
+    amounts: list[tuple[float, int, int]]
+    sketches: bytes  # See `sketches.py`.
+
+
 class EvaluationSummary(msgspec.Struct, frozen=True, kw_only=True):
     """The figures that the dashboard plots. Those of the threshold for 0.1% need that threshold."""
 

@@ -4,6 +4,7 @@ import pytest
 
 from fedauc.evaluation.result import MemberCounts
 from fedauc.rounds.leader.evaluation_leader import EvaluationLeader
+from fedauc.rounds.state.records import EvaluationCommitted
 from fedauc.training.contract.interface import TrainingError
 from fedauc.training.contract.settings import TrainingSettings
 
@@ -34,9 +35,9 @@ def test_refinement_that_lacks_members_does_not_replace_the_previous_count(statu
 
 
 def test_history_has_the_evaluations_of_other_versions_with_equal_weights():
-    def read_record(index, record_type):
+    def read_record(index):
         yield from ()
-        return SimpleNamespace(result=index, amount_row_counts=[], sketches=b"")
+        return EvaluationCommitted(0, 0, [], None, result=index)
 
     results, jobs = (
         [],

@@ -3,15 +3,15 @@
 It adds no version. Only a `Refinement` passes from one epoch to the next, and a new leader starts
 without it.
 
-Invariant: the log has a sum's row counts before any replica can open it, so each sum is compared
-with all earlier ones, also with those whose result was lost.
+Invariant: the log has the row counts of a sum, a segment or an amount before any replica can open
+it. So each is compared with all earlier ones, also with those whose result was lost.
 """
 
 import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -19,7 +19,12 @@ from numpy.typing import NDArray
 from xxhash import xxh3_128_hexdigest
 
 from fedauc.evaluation.differences import RowCounts, count_differing_rows, find_isolation
-from fedauc.evaluation.disclosure import OpeningHistory, Openings, select_opened_counts
+from fedauc.evaluation.disclosure import (
+    OpeningHistory,
+    Openings,
+    describe_parts,
+    select_opened_counts,
+)
 from fedauc.evaluation.figures import (
     add_weighted_recalls,
     compute_drift,
@@ -79,8 +84,6 @@ NO_ROWS_DETAIL = "has no row that did not train this version, or fewer than its 
 INVALID_DETAIL = "a class was left out, because it or another member of its group was refused"
 MAX_DETAIL_FINDING_COUNT = 3  # An honest member has no more.
 
-RecordT = TypeVar("RecordT", EvaluationAnnounced, EvaluationCommitted)
-
 
 class Refinement(NamedTuple):
     """The bins were too wide, so the next epoch repeats the round under `layout`."""
@@ -132,16 +135,16 @@ class CountSum(MaskedSum):
     def open_sum(
         self, partial_sums: Sequence[SumShare], generator: np.random.Generator
     ) -> tuple[OpenedSum, Masking]:
-        """The result has no aggregate, because `open_counts` returns the sum."""
+        """The result has no aggregate, because `select_parts` returns the sum."""
         self._own_share = add_partial_sums(partial_sums).get_gradients()
         summaries, _ = self.aggregator.summarize_updates()
         opened = OpenedSum(self._codec.create_empty_aggregate(0), summaries, b"")
         return opened, self.describe_masking(has_wrapped=False)
 
-    def open_counts(
+    def select_parts(
         self, openings: Openings, holder_counts: Integers
     ) -> Steps[tuple[CountVectors, CountVectors]]:
-        """Return the sum, with zeros where it stays closed, and which of its counts are opened.
+        """Return the sum without its segments and amounts, and which of its counts may be opened.
 
         `holder_counts` has the number of members in each class's sum.
         """
@@ -163,11 +166,13 @@ class CountSum(MaskedSum):
             write_absences(is_opened, 1)
             yield from self._open_withheld_counts(sums, is_opened)
             is_shared = find_shared_parts(take_absences(sums), holder_counts)
-        is_opened = select_opened_counts(layout, sums, self._min_sum_rows, openings, is_shared)
+        return sums, select_opened_counts(layout, sums, self._min_sum_rows, openings, is_shared)
+
+    def open_parts(self, sums: CountVectors, is_opened: CountVectors) -> Steps[None]:
+        """Complete `sums`. The arguments are the results of `select_parts`."""
         yield from self._open_withheld_counts(sums, is_opened)
-        if layout.has_absence_bin:
+        if self._layout.has_absence_bin:
             write_absences(sums, 0)
-        return sums, is_opened
 
     def _open_withheld_counts(self, sums: CountVectors, is_opened: CountVectors) -> Steps[None]:
         epochs, selection = self._epochs, np.packbits(is_opened.values).tobytes()
@@ -245,24 +250,30 @@ class EvaluationLeader(EpochLeader):
                     raise TrainingError(f"{new.name} did not count its rows again")
 
     def _read_history(self) -> Steps[None]:
+        indexes = list(self._state.announcement_indexes.get(self._weights_digest, ()))
         for job in self._state.list_finished_evaluations():
             is_same = job.evaluation and job.evaluation.weights_digest == self._weights_digest
             if is_same or job.evaluated_version == self._layout.settings.version:
-                record = yield from self._read_record(job.last_index, EvaluationCommitted)
+                indexes.append(job.last_index)
+        for index in sorted(indexes):
+            record = yield from self._read_record(index)
+            if isinstance(record, EvaluationCommitted):
                 self._history.add_result(record.result, record.amount_row_counts, record.sketches)
-        for index in self._state.announcement_indexes.get(self._weights_digest, ()):
-            self._announcements.append((yield from self._read_record(index, EvaluationAnnounced)))
+                continue
+            self._announcements.append(record)
+            if record.parts:
+                self._history.add_parts(record.row_counts, record.parts)
         if self._refinement:
             record = self._refinement.coarse_record
             self._history.add_result(record.result, record.amount_row_counts, record.sketches)
 
-    def _read_record(self, index: int, record_type: type[RecordT]) -> Steps[RecordT]:
+    def _read_record(self, index: int) -> Steps[EvaluationAnnounced | EvaluationCommitted]:
         """Let the event loop run first. An error would end the generator, so wait for a repair."""
         yield -math.inf
         while True:
             with suppress(EntryUnavailableError):
                 record = self._reader.read_record(index)
-                assert isinstance(record, record_type)
+                assert isinstance(record, EvaluationAnnounced | EvaluationCommitted)
                 return record
             yield self._environment.get_monotonic_time() + READ_RETRY_SECONDS
 
@@ -289,7 +300,9 @@ class EvaluationLeader(EpochLeader):
         members, screening = self._list_screened_members()
         openings = self._history.list_openings({item.name: item.row_counts for item in members})
         holder_counts = np.count_nonzero([member.row_counts for member in members], axis=0)
-        sums, is_opened = yield from self._sum.open_counts(openings, holder_counts)
+        sums, is_opened = yield from self._sum.select_parts(openings, holder_counts)
+        yield from self._announce_parts(sums, is_opened)
+        yield from self._sum.open_parts(sums, is_opened)
         sketches = yield from self._withhold_similar_histograms(sums)
         warning = describe_influence(screening.auc_change)
         result = self._create_result(members, sums, is_opened, warning)
@@ -311,7 +324,21 @@ class EvaluationLeader(EpochLeader):
         self._require_difference(members)  # The screener may have left out some.
         names = {self._names[index] for index in plan.member_indexes.tolist()}
         row_counts = {item.name: item.row_counts for item in members if item.name in names}
-        record = EvaluationAnnounced(self._job.job_id, self._weights_digest, row_counts)
+        announced = self._state.job_state.evaluation_announcement
+        if not (announced and announced.row_counts == row_counts):
+            record = EvaluationAnnounced(self._job.job_id, self._weights_digest, row_counts)
+            yield from self._commit_announcement(record)
+
+    def _announce_parts(self, sums: CountVectors, is_opened: CountVectors) -> Steps[None]:
+        if is_opened.values[:, self._layout.open_length :].any():
+            # The record has counts of alerts, so the rules for a result's histogram apply to it.
+            sketches = yield from self._withhold_similar_histograms(sums)
+            parts = describe_parts(self._layout, sums, is_opened, sketches)
+            announced = self._state.job_state.evaluation_announcement
+            assert announced
+            yield from self._commit_announcement(msgspec.structs.replace(announced, parts=parts))
+
+    def _commit_announcement(self, record: EvaluationAnnounced) -> Steps[None]:
         if self._state.job_state.evaluation_announcement != record:
             self._propose_record(record)
         while self._state.job_state.evaluation_announcement != record:

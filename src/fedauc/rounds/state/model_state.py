@@ -266,9 +266,7 @@ class ModelState(msgspec.Struct):
                 self._remove_announcement(record)
                 self._end_job(state="finished", evaluation=summarize_result(record.result))
             case EvaluationAnnounced() if running_job and running_job.job_id == record.job_id:
-                job_state.evaluation_announcement = record
-                indexes = self.announcement_indexes.setdefault(record.weights_digest, [])
-                indexes.append(self.applied_index)
+                self._add_announcement(record)
             case CountAnnounced() if running_job and running_job.job_id == record.job_id:
                 job_state.count_announcements[record.fold_index] = record
             case RoundRepeated():
@@ -283,6 +281,15 @@ class ModelState(msgspec.Struct):
             case JobAborted():
                 self._require_running_job(record.job_id)
                 self._end_job(state=record.state, reason=record.reason)
+
+    def _add_announcement(self, record: EvaluationAnnounced) -> None:
+        """It replaces the job's previous one of the same rows, whose parts it has too."""
+        indexes = self.announcement_indexes.setdefault(record.weights_digest, [])
+        previous = self.job_state.evaluation_announcement
+        if previous and previous.row_counts == record.row_counts:
+            indexes.pop()
+        indexes.append(self.applied_index)
+        self.job_state.evaluation_announcement = record
 
     def _remove_announcement(self, record: EvaluationCommitted) -> None:
         """The result may be that of an earlier count, if the newest one failed."""

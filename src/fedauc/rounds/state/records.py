@@ -17,7 +17,7 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.errors import FedaucError
 from fedauc.evaluation.layout import EvaluationSettings
-from fedauc.evaluation.result import EvaluationResult
+from fedauc.evaluation.result import EvaluationResult, OpenedParts
 from fedauc.pki.allowlist import KeyChange
 from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
 from fedauc.protocol.audit import Author
@@ -224,6 +224,7 @@ class EvaluationAnnounced(BaseRecord, frozen=True):
     job_id: int
     weights_digest: str
     row_counts: dict[str, tuple[int, int]]  # Those in the sum, of each member with an update.
+    parts: OpenedParts | None = None  # In a second record, before segments or amounts are opened.
 
 
 class EvaluationCommitted(BaseRecord, frozen=True):
