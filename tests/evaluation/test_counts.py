@@ -187,6 +187,22 @@ def test_counts_beyond_the_declared_rows_are_left_out(attack, seed):
     assert np.array_equal(sums.values, expected)
 
 
+@pytest.mark.parametrize("class_index", range(2))
+@pytest.mark.parametrize("seed", range(10))
+def test_invalid_group_costs_other_members_no_rows_of_the_other_class(class_index, seed):
+    generator = np.random.default_rng(seed)
+    layout, updates = create_test_layout(generator), []
+    row_counts = generator.integers([1, 1], [31, 400], (20, 2))[:, :: 1 - 2 * class_index]
+    for fraud_count, legitimate_count in row_counts:
+        labels = np.arange(fraud_count + legitimate_count) < fraud_count
+        updates.append(count_rows(layout, create_rows(labels, generator.normal(labels)), None))
+    get_counts(layout, updates[0]).histograms[class_index, 5] += 1
+    sums, counted, _ = sum_counts(layout, updates, [None] * len(updates), generator)
+    assert counted[0, class_index] == 0 and counted[:, class_index].sum() >= 32
+    assert np.array_equal(counted[1:, 1 - class_index], row_counts[1:, 1 - class_index])
+    assert np.array_equal(sums.histograms.sum(axis=1), counted.sum(axis=0))
+
+
 def test_negative_sums_give_figures_in_range():
     generator = np.random.default_rng(0)
     layout = create_test_layout(generator)

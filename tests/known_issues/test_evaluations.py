@@ -39,9 +39,8 @@ def test_evaluation_with_15_exchanged_rows_is_refused():
     assert evaluate_rows(results, rows.take_rows(np.r_[:100, 115:315])) is None
 
 
-@pytest.mark.parametrize("has_screener", [True, False])
-@expect_failure("the whole group is left out, and a class needs a quarter of its rows")
-def test_invalid_counts_of_a_small_member_leave_rows_of_each_class(has_screener):
+@expect_failure("with two live replicas, a class of under 1,024 rows is one group")
+def test_invalid_counts_of_a_small_member_leave_rows_of_each_class():
     layout, generator = (
         create_layout(EvaluationSettings(version=1), METRICS),
         np.random.default_rng(0),
@@ -51,7 +50,7 @@ def test_invalid_counts_of_a_small_member_leave_rows_of_each_class(has_screener)
         labels = np.arange(fraud_count + legitimate_count) < fraud_count
         updates.append(count_rows(layout, create_rows(labels, generator.normal(labels)), None))
     get_counts(layout, updates[-1]).histograms[0, 5] += 1
-    result = sum_counts(layout, updates, row_counts, generator, has_screener)
+    result = sum_counts(layout, updates, row_counts, generator, has_screener=False)
     assert result.row_counts.sum(axis=0).min() >= MIN_ROWS
 
 

@@ -128,7 +128,7 @@ def describe_parts(
     """`is_opened` is the result of `select_opened_counts`."""
     sizes = (sums.segment_totals * is_opened.segments[..., 0]).T.tolist()
     scores, pairs = _count_alerts(layout, sums)
-    amounts = [(score, *pair) for score, pair in zip(scores, pairs.tolist(), strict=True)]
+    amounts = [(score, a, b) for score, (a, b) in zip(scores, pairs.tolist(), strict=True)]
     amounts = list(compress(amounts, is_opened.amounts[0, :, 0]))
     return OpenedParts(layout.settings, list(map(tuple, sizes)), amounts, sketches)
 

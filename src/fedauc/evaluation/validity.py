@@ -131,13 +131,19 @@ def plan_counts(
 def screen_counts(
     request: bytes, products: NDArray[np.float64], compute_level_ratios: object = None
 ) -> tuple[NDArray[np.float64], bytes]:
-    """A `ScreenProducts`. A valid update gets level 1, at which the helper adds no noise."""
+    """A `ScreenProducts`. A valid term gets level 1, at which the helper adds no noise.
+
+    An invalid group costs no other member its rows of the other class.
+    """
     terms = msgspec.msgpack.decode(request.removeprefix(REQUEST_PREFIX), type=_Request)
     totals = np.reshape(terms.row_counts, (-1, 2, 1))
     counts = products[..., RANGE_VECTOR_COUNT:]
     is_in_range = (counts >= 0) & (counts <= totals * (1 + TOLERANCE))
     is_in_range &= counts[..., :1] >= totals * (1 - TOLERANCE)
-    is_valid = np.asarray(is_in_range.all(axis=(1, 2)))
+    is_valid = is_in_range.all(axis=2)
+    indexes = np.reshape(terms.group_indexes, (-1, 2)) + 1
+    is_alone = np.bincount(indexes.ravel())[indexes] == 1
+    is_valid &= ~(is_alone & (is_alone & ~is_valid).any(axis=1, keepdims=True))
     changes = [_list_class_groups(terms, counts, is_valid, i).compute_changes() for i in range(2)]
     reply = CountScreening(estimate_auc_change(changes, terms.hostile_count))
     return is_valid / FULL_LEVEL, msgspec.msgpack.encode(reply)
@@ -150,7 +156,7 @@ def _list_class_groups(
         np.reshape(values, (-1, 2))[:, class_index]
         for values in (terms.group_indexes, terms.row_counts, terms.enrolled_shares)
     )
-    rows = np.flatnonzero(is_kept & (group_indexes >= 0))
+    rows = np.flatnonzero(is_kept[:, class_index] & (group_indexes >= 0))
     indexes = np.unique(group_indexes[rows], return_inverse=True)[1]
     tails = counts[:, class_index, -TAIL_SET_COUNT:].reshape(len(counts), 2, QUANTILE_COUNT)
     ranks = (1, -1)[class_index] * tails[:, class_index].mean(axis=1)
