@@ -19,3 +19,16 @@ def test_replica_without_its_allowlist_refuses_a_revoked_operator(tmp_path):
         runbook.start_replicas(runbook.directories[0])
         wait_until(lambda: not isinstance(runbook.client.get_replica_statuses()[0], str))
         assert runbook.cluster.is_revoked(revoked, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file of the replica has it")
+def test_replica_that_missed_a_revocation_refuses_that_operator(tmp_path):
+    with open_runbook(tmp_path) as runbook:
+        revoked = enroll_copy(runbook.cluster.directory, "operator", "former")
+        runbook.client.publish_roster()
+        runbook.kill_replicas(runbook.directories[0])
+        revoke_identity(runbook.cluster.directory, "former", "operator")
+        runbook.kill_replicas(*runbook.directories[1:])
+        runbook.start_replicas(runbook.directories[0])
+        wait_until(lambda: not isinstance(runbook.client.get_replica_statuses()[0], str))
+        assert runbook.cluster.is_revoked(revoked, 0)

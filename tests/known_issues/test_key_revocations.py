@@ -1,16 +1,11 @@
-"""Revocations that are undone, or accepted although they disable a replica."""
+"""Revocations that are undone."""
 
 import shutil
-from contextlib import suppress
 from functools import partial
 
 import pytest
 
-from fedauc.api import Cluster
-from fedauc.deployment.config import load_replica_config
-from fedauc.protocol.operator_errors import RequestError
 from testing.credentials import enroll_copy
-from tests.coordinator.live_cluster import TIMEOUT_SECONDS
 from tests.coordinator.runbook import open_runbook
 from tests.support import wait_until
 
@@ -35,16 +30,3 @@ def test_replaced_key_stays_refused_after_the_directory_returns_to_a_copy(tmp_pa
         runbook.start_replicas(directory)
         runbook.reconfigure_cluster("--force")
         assert cluster.is_revoked(replaced, 0)
-
-
-@expect_failure(reason="only the client compares serials, with the replicas that it knows")
-def test_operator_without_the_roster_cannot_revoke_a_stopped_replicas_serial(tmp_path):
-    with open_runbook(tmp_path) as runbook:
-        operator = enroll_copy(runbook.cluster.directory, "operator", "alice")
-        replica = load_replica_config(runbook.directories[1]).credentials
-        runbook.kill_replicas(runbook.directories[1])
-        revoked_serials = []
-        with Cluster(operator.directory, TIMEOUT_SECONDS) as client, suppress(RequestError):
-            client.revoke([replica.identity.serial])
-            revoked_serials.append(replica.identity.serial)
-        assert revoked_serials == []

@@ -14,7 +14,10 @@ roster and in the handshakes.
 **Rejected.** Checking at the leader. A roster repeats the serials of replicas that earlier releases revoked, and a refusal
 would fail each of its submissions after a restore.
 
-**Limit.** An operator without the roster can still revoke the serial of a replica that it cannot reach.
+**A stopped replica.** An operator without the roster could still revoke the serial of a replica that it could not reach. The leader's
+contacts have each voter's certificate, also across restarts, so `GetKeys` now returns those, and the client compares them too. That costs
+one read for each request with a certificate's serial. A leader that has lost `contacts-1.json` learns the certificate from any peer that has it.
+Refusing every serial while a replica is unreachable was rejected, because it would block the revocation of a stolen key during an outage.
 
 **Tests.** tests/coordinator/api/test_key_requests.py. The tester's script for the analyst ran in an adapted copy. Its
 evaluation is now accepted, and then fails as it should, because the members have no new rows. The copy allows exactly that failure.

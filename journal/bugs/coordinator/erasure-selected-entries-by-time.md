@@ -9,8 +9,10 @@
   shifts the date, and a future date takes everything.
 - **Rejected:** extending the prefix to the table's last job. With one `reference` table for all jobs, the retention period would then
   erase yesterday's table too. Reusing the probe chunk by its digest does not cover the scores.
-- **Limit:** a table that was uploaded under a clock that was ahead is dated too late, if no entry was appended before that date had
-  passed. A future date still takes it.
+- **A fast clock that no entry contradicts** still dated a table too late. A chunk of an operator now also has its sender's time, and is old if either time is.
+  That time contradicts no other, because chunks can arrive out of order. An analyst's is ignored, since an early date takes all earlier tables too. So an operator's slow
+  clock erases tables early, as a leader's does. If both clocks are ahead, nothing has the true time. An entry from a leader that sees a future time in its log was rejected:
+  a clock can be corrected after that time has passed. Test: `test_upload_is_erased_by_its_senders_date_if_no_entry_contradicts_the_leader`.
 - **Cost:** about 20 bytes of state per chunk until its erasure. Each new leader writes the later tombstones to the archive again. A
   chunk that no job names goes with the table that its model could reuse, so a staged job may have to upload again.
 - **Test:** `test_erasure_takes_each_earlier_table_with_its_probe_rows_and_scores`.

@@ -15,7 +15,7 @@ from fedauc.data.features.spec import FeatureSpec
 from fedauc.evaluation.layout import EvaluationSettings
 from fedauc.evaluation.result import EvaluationSummary
 from fedauc.pki.allowlist import Allowlist, KeyChange
-from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
+from fedauc.pki.identity import DEFAULT_MODEL, Enrollment, Identity
 from fedauc.protocol.audit import Author
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec, Name
@@ -261,6 +261,7 @@ class Submission(msgspec.Struct, frozen=True):
 class Keys(msgspec.Struct, frozen=True):
     allowlist: Allowlist
     members: list[Enrollment]  # Also the revoked ones.
+    replicas: list[Identity] = []  # The voters' certificates that the leader has last seen.
 
 
 class EnrollmentResult(msgspec.Struct, frozen=True):
@@ -343,6 +344,8 @@ class ListChunks(Request, frozen=True):
 class PutChunk(Request, frozen=True):
     data: bytes
     model_name: str = DEFAULT_MODEL
+    sent_at: float | None = None  # By the sender's clock.
+    ignorable_fields: tuple[str, ...] = ("sent_at",)  # See `fedauc.wire`.
 
 
 class ChainBaseline(msgspec.Struct, frozen=True):

@@ -58,7 +58,7 @@ class History:
         chunks = [*table.chunks, self.random.randbytes(8)]  # The last has scores.
         for data in chunks:
             if compute_digest(data) not in model.chunk_indexes:
-                table.indexes.add(self.append_record(ChunkStored, data, name))
+                table.indexes.add(self.append_record(ChunkStored, data, name, self.time + 60))
         table.indexes.add(probe_index := self.append_record(ChunkStored, b"probe rows", name))
         if is_abandoned:
             table.has_abandoned_upload = True
@@ -125,3 +125,17 @@ def test_erasure_takes_each_earlier_table_with_its_probe_rows_and_scores(seed, h
             elif not (has_wrong_clocks or table.has_abandoned_upload):
                 assert not history.list_erasable_indexes(table)
         assert decode_state(encode_state(state)) == state
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_upload_is_erased_by_its_senders_date_if_no_entry_contradicts_the_leader(seed):
+    history = History(seed)
+    history.clock_offset = history.random.randrange(1, 6) * DAY_SECONDS
+    history.submit_job(history.random.choice(MODEL_NAMES), is_abandoned=seed % 2)
+    history.end_jobs()
+    (table,), before = history.tables, history.time + 1
+    history.time, history.clock_offset = history.time + 10 * DAY_SECONDS, 0
+    history.erase_tables(table.uploaded_at - 1)
+    assert not history.list_erasable_indexes(table)
+    history.erase_tables(before)
+    assert history.list_erasable_indexes(table) == table.indexes

@@ -8,7 +8,9 @@ from fedauc.deployment.config import load_replica_config
 from fedauc.deployment.provisioning import enroll_applicants
 from fedauc.deployment.roster import load_roster, mark_replaced, mark_revoked
 from fedauc.protocol.operator_errors import RequestError
+from testing.credentials import enroll_copy
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
+from tests.coordinator.runbook import open_runbook
 from tests.support import wait_until
 
 
@@ -26,6 +28,18 @@ def test_serial_of_a_replica_is_refused(cluster, operator_path):
         wait_until(lambda: not any(isinstance(item, str) for item in client.get_replica_statuses()))
         with pytest.raises(RequestError, match="that of replica 1"):
             client.revoke([12345, serial])
+
+
+def test_operator_without_the_roster_cannot_revoke_a_stopped_replicas_serial(tmp_path):
+    with open_runbook(tmp_path) as runbook:
+        operator = enroll_copy(runbook.cluster.directory, "operator", "alice")
+        replica = load_replica_config(runbook.directories[1]).credentials
+        runbook.client.publish_roster()
+        runbook.kill_replicas(runbook.directories[1])
+        with Cluster(operator.directory, TIMEOUT_SECONDS) as client:
+            with pytest.raises(RequestError, match="that of replica 1"):
+                client.revoke([replica.identity.serial])
+            client.revoke([12345])
 
 
 @pytest.mark.parametrize("role", ["analyst", "operator"])

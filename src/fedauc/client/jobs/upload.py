@@ -14,6 +14,7 @@ Only the final `SubmitJob` creates the job. Its answer names the chunks that a n
 """
 
 import asyncio
+import time
 import uuid
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -236,7 +237,8 @@ class JobUpload:
 
     async def _upload_chunk(self, data: bytes) -> None:
         async with self._window.reserve_bytes(len(data)):
-            await self._call_leader(api.PutChunk(data, self._spec.model_name), NoneType)
+            request = api.PutChunk(data, self._spec.model_name, time.time())
+            await self._call_leader(request, NoneType)
 
 
 def _create_change_error(path: object) -> FedaucError:

@@ -73,6 +73,7 @@ async def refuse_replica_serials(connection: ClusterConnection, serials: list[in
         return
     identities = [
         *(item.identity for item in load_roster(connection.config.directory).certificates),
+        *(await connection.call_leader(api.GetKeys(), api.Keys)).replicas,
         *await connection.query_replicas(connection.fetch_identity, TIMEOUTS.status_seconds),
     ]
     for item in identities:

@@ -57,7 +57,9 @@ def create_erasure_record(
     times |= {item.log_index: item.time for item in state.audit_events}
     times[state.applied_index + 1] = now
     known_times = {key: item for key, item in times.items() if item and key > erased_index}
-    last_old_index = find_last_old_index(known_times, before)
+    # Chunks can arrive in any order, so their senders' times contradict no other time.
+    old_indexes = (item.log_index for item in chunks if item.sent_at and item.sent_at < before)
+    last_old_index = max([find_last_old_index(known_times, before), *old_indexes])
     indexes = select_erased_chunks(events, last_old_index)
     new_indexes = {*known_times, *(item.log_index for item in chunks)} - indexes
     end_index = min((key for key in new_indexes if key > last_old_index), default=max(times))

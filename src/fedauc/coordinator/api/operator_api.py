@@ -92,6 +92,7 @@ class OperatorApi:
         # By request type, for those that need no replicated state.
         self.handlers: dict[type, Callable[[Any], object]] = {}
         self.apply_retention: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
+        self.list_replicas: Callable[[], list[Identity]] = list
         self._coordinator = coordinator
         self._state = coordinator.state
         self._reports = reports
@@ -181,10 +182,10 @@ class OperatorApi:
                 await self._revoke_keys(request, operator)
                 return state.allowlist
             case api.GetKeys():
-                return api.Keys(state.allowlist, state.roster)
+                return api.Keys(state.allowlist, state.roster, self.list_replicas())
             case api.PutChunk():
                 model = state.get_model(request.model_name)
-                await self._submissions.store_chunk(model, request.data, operator)
+                await self._submissions.store_chunk(model, request, operator)
             case api.AnnounceJob():
                 self.leader_log.require_job_storage()
                 self._coordinator.announce_job(request)

@@ -58,15 +58,18 @@ class Submissions:
         self._engine = engine
         self._models: defaultdict[str, _ModelSubmissions] = defaultdict(_ModelSubmissions)
 
-    async def store_chunk(self, model: ModelState, data: bytes, operator: Identity) -> None:
+    async def store_chunk(
+        self, model: ModelState, request: api.PutChunk, operator: Identity
+    ) -> None:
+        data = request.data
         digest, proposed = compute_digest(data), self._models[model.name].proposed_chunks
         if digest in model.chunk_indexes:
             return
         if digest not in proposed:
-            proposed[digest] = (
-                self._leader_log.propose_record(ChunkStored(data, model.name), operator),
-                data,
-            )
+            # An early date also takes all earlier tables, and only an operator may erase those.
+            sent_at = request.sent_at if operator.role == "operator" else None
+            record = ChunkStored(data, model.name, sent_at)
+            proposed[digest] = self._leader_log.propose_record(record, operator), data
         index = proposed[digest][0]
         try:
             await self._leader_log.wait_until(lambda: self._state.applied_index >= index)

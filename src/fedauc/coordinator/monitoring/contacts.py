@@ -89,9 +89,13 @@ class Contacts:
         }
 
     def record_control_connection(self, identity: Identity) -> None:
-        """A replica reports its own certificate, because its connections outlive a renewal."""
-        if identity.role not in ("member", "replica") and not is_ephemeral(identity):
-            self._merge_contacts([Contact(identity, time.time())])
+        """A replica's own report takes precedence, because its connections outlive a renewal."""
+        if identity.role != "member" and not is_ephemeral(identity):
+            connected_at = 0.0 if identity.role == "replica" else time.time()
+            self._merge_contacts([Contact(identity, connected_at)])
+
+    def list_replicas(self) -> list[Identity]:
+        return [contact.identity for contact in self._sort_by_expiry("replica")]
 
     def record_member(self, contact: Contact) -> None:
         """Take a worker's report of a connection, a refusal or a renewal request."""

@@ -79,6 +79,7 @@ class ChunkStored(BaseRecord, frozen=True):
 
     data: bytes
     model_name: str = DEFAULT_MODEL
+    sent_at: float | None = None  # By an operator's clock, in case the leader's is ahead.
 
 
 class TablesErased(BaseRecord, frozen=True):

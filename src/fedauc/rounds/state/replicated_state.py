@@ -216,7 +216,8 @@ class ClusterState(msgspec.Struct):
             model.applied_index = self.applied_index
             if isinstance(record, ChunkStored):
                 time = record.author.requested_at if record.author else None
-                self.table_events.append(StoredChunk(self.applied_index, model.name, time))
+                chunk = StoredChunk(self.applied_index, model.name, time, record.sent_at)
+                self.table_events.append(chunk)
             if not isinstance(record, JobDescription) or record.job_id in model.queue:
                 model.apply_record(record, entry)
             elif record.job_id == self.next_job_id and model.add_job(record):

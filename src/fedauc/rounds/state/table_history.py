@@ -21,6 +21,7 @@ class StoredChunk(msgspec.Struct, frozen=True, array_like=True, tag=0):
     log_index: int
     model_name: str
     uploaded_at: float | None  # Releases before 0.5.0 did not store it.
+    sent_at: float | None = None  # As in `ChunkStored`.
 
     def list_indexes(self) -> list[int]:
         return [self.log_index]
