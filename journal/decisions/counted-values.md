@@ -57,6 +57,27 @@ Cells are the report AUC of one run each, with three equal members whose only si
 
 `test_member_that_misses_the_counting_rounds_keeps_its_merchants` passes unchanged, and moved from `tests/known_issues` to `tests/training/boosting/test_counting.py`.
 
+## Warm starts that reuse counts
+
+This was worked out on paper, and not built. If `n` opened counts have a row, each with a noise of `s` rows, their mean shows that row with an AUC of `Phi(sqrt(n / 2) / s)`.
+With the `s = 2` of `card_window-900k`, that gives .64 for one job and .97 for 30, as measured. A row stays in the window for 30 days.
+
+| Counts of a 30-day window | `n` | AUC of one row | The window's noise, in rows | The counts' age, in days |
+|---|---|---|---|---|
+| In every job, as today | 30 | .97 | 2 | 0 |
+| Every 7 days | 4.3 | .77 | 2 | Up to 6 |
+| Every 10 days | 3 | .73 | 2 | Up to 9 |
+| Every 15 days | 2 | .69 | 2 | Up to 14 |
+| The parent's counts, plus those of the new day | 1 | .64 | 11 | 0 |
+
+- **Counting each day once gains nothing.** The window's 30 counts add their noise. Daily counts with a noise of 11 rows have the same error and the same AUC, and
+  [that noise costs too much](../bugs/training/counts-reveal-single-rows.md#why-not-in-every-job). In general, the row's signal to noise times the window's error is at least the root of the number of refreshes.
+- **So only older counts reveal less.** The limit of .75 in the expected failure needs an interval of at least 9 days. Counts without the newest 15 days cost .0007 AUC and .010 recall on that table,
+  which is the whole tolerance of the recall's goal. A merchant that is compromised for less than the interval would often be missed, and a daily job exists to learn those.
+- **It would bound nothing.** Each cold start and trial counts again, a changed vocabulary or a new member needs new counts, and the lookup weights of smaller jobs show the same values.
+
+The conclusion is not to reuse counts. It exchanges one loss for another, and needs warm starts that inherit columns. Leaving customer columns out of the features remains the remedy.
+
 ## Larger steps, not adopted
 
 Round 80, without the screen:

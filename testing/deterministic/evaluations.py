@@ -45,6 +45,10 @@ class EvaluationWorkload(SystemWorkload):
         for member in self._members:
             member._compute_update = partial(self._compute_update, member._compute_update)
 
+    def is_progress(self, entry: bytes) -> bool:
+        """The operator can submit only evaluations for a while, and those add no version."""
+        return super().is_progress(entry) or isinstance(decode_record(entry), EvaluationCommitted)
+
     def check_results(self) -> None:
         super().check_results()
         counts = self._cluster.counts

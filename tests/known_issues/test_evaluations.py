@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -10,11 +11,12 @@ from sklearn.metrics import roc_auc_score
 from fedauc.evaluation.counts import count_rows
 from fedauc.evaluation.differences import find_isolation
 from fedauc.evaluation.figures import compute_figures
-from fedauc.evaluation.layout import EvaluationSettings, create_layout
+from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask, create_layout
 from fedauc.member.trained_rows import UnknownRowsError
 from testing.count_sums import METRICS, create_rows, get_counts, sum_counts
 from tests.evaluation.sequences import MIN_ROWS, create_fraud_rows, evaluate_rows
 from tests.member.evaluating_bank import EvaluatingBank, create_model, draw_day
+from tests.rounds.leader.interrupted_evaluations import ALL_MEMBERS, Evaluations
 
 
 def expect_failure(reason):
@@ -37,6 +39,28 @@ def test_evaluation_with_15_exchanged_rows_is_refused():
     rows, results = create_fraud_rows(np.random.default_rng(0), np.zeros(215, int)), []
     evaluate_rows(results, rows.take_rows(np.arange(300)))
     assert evaluate_rows(results, rows.take_rows(np.r_[:100, 115:315])) is None
+
+
+@pytest.mark.parametrize("interruption", [None, "restart"])
+@expect_failure("a second sum without one member would reveal that member's rows")
+def test_evaluation_finishes_although_one_member_of_the_previous_sum_is_absent(
+    monkeypatch, interruption
+):
+    evaluations = Evaluations(monkeypatch)
+    evaluations.count_rows(ALL_MEMBERS, interruption)
+    assert evaluations.count_rows(ALL_MEMBERS - {5}).state == "finished"
+
+
+@expect_failure("a silent member cannot be told from one that is reading its files")
+def test_connected_member_that_never_answers_delays_an_evaluation_by_under_a_minute(monkeypatch):
+    system = (evaluations := Evaluations(monkeypatch)).system
+    evaluations.submit_unless_running()
+    for member in system.members[:-1]:
+        task = member.session.get_task()
+        layout = msgspec.msgpack.decode(task.broadcast, type=EvaluationTask).layout
+        member.session.submit_update(task, evaluations.compute_update(layout, member.index))
+    system.run_until_idle(60)
+    assert evaluations.openings
 
 
 @expect_failure("with two live replicas, a class of under 1,024 rows is one group")

@@ -1,13 +1,17 @@
-# One member's invalid counts can fail a small evaluation (open)
+# One member's invalid counts can fail a small evaluation (partly open)
 
 - **Found by** an independent model tester, who traced the simulator's `evaluations`. It has not been run on real processes.
 - **Symptom.** A member with 27 of 102 fraud rows and 67 of 818 legitimate rows sent invalid counts. The evaluation failed with 0 legitimate rows.
 - **Cause.** That member shared a group of fraud rows with two others, and a refused group's members lose both classes. They held 76% of the legitimate rows, and a class
   stays closed with under a quarter of its rows, or 1,024. With two live replicas, a class of under 1,024 rows is one group, whatever the member's size.
-- **Not tried.** A fix would count again in other groups. Each attempt shows the screener other groups' products, so it needs its own privacy argument.
-- **Test.** `test_invalid_counts_of_a_small_member_leave_rows_of_each_class`, an expected failure.
+- **Fix.** An evaluation's levels are per term, so an invalid group loses only its own class. Training couples a member's classes because its features would otherwise predict the label, which no count does.
+  A member that is alone in an invalid group still loses its other class, if it is alone there too.
+- **Tests.** `test_invalid_group_costs_other_members_no_rows_of_the_other_class`, whose 20 cases fail without the fix.
+- **Cost.** A hostile member's valid class can count. It could always send valid, false counts.
+- **Still open** if the invalid group is most of its class: `test_invalid_counts_of_a_small_member_leave_rows_of_each_class`. With two replicas, a class of under 1,024 rows is one group, and with three, one of under 64.
+  Finding the sender needs the products of another group that lacks it. That group or the difference of the two has under 512 rows, or 32, which the screener may not see. So no recount can fix it.
 
-## The simulator's other violations
+## The simulator's violations before that fix
 
 `python -m benchmarks.faults.deterministic_simulation --workload evaluations --count 700` reported 16 violations, of which 5 are among the first 200 seeds.
 

@@ -9,11 +9,19 @@
   the same weights are compared with each announcement that has no result. A repetition takes only the announced members if all have answered,
   so a member that returns does not fail it.
 - **Rejected:** waiting for an absent member of the lost sum would hold the model's queue for up to 15 minutes.
-- **What remains:** the segments' sizes of a lost sum are not recorded, so the rules for segments and amounts do not cover it. `test_part_that_has_gained_one_row_is_withheld` shows that. A fix needs a second
-  record between the opening of the sizes and of the segments, and has not been tried.
 - **Tests:** `tests/rounds/leader/test_lost_evaluations.py`. Eight of its nine cases fail without the fix.
 - **Simulator:** of seeds 0 to 199 of `evaluations`, 7 reported a violation before, and 10 after, since the new entry changes each schedule. Five are refused
   differences, of which one follows a lost sum. In three, a refused group left too few rows, as in two seeds before. One is a round deadline after 15 simulated seconds, and in one only
   evaluations committed for 10 s. Seed 4 is in the test suite, and had two late members in an earlier result. The workload now expects that refusal too, after these counts.
 - **Cost:** a record type, and one more commit per evaluation. If one member of a lost sum stays absent, evaluations of those weights fail until it
   returns or others have new rows. A member that missed the first count no longer joins a refinement. The state keeps one index per lost sum.
+
+## Segments and amounts
+
+- **Symptom:** after a lost result, the next evaluation opened a segment and an amount that had gained one row.
+- **Cause:** the first record precedes the opening of the segments' sizes, so it could not have them.
+- **Fix:** the leader selects the segments and amounts, and commits their row counts in a second `EvaluationAnnounced`. Only then does the helper open them. `OpeningHistory` takes results and announcements in one form.
+  The record has counts of alerts, so the check of the whole histogram's sketch now comes first, and the record has that sketch.
+- **Found on the way:** a result without any threshold's amount had still shown the leader the total amount, and the history omitted that.
+- **Tests:** `test_part_that_has_gained_one_row_is_withheld`, which was an expected failure, and `test_parts_stay_closed_until_their_row_counts_are_committed`.
+- **Cost:** one more commit in an evaluation with segments or amounts, and so a longer time in which a failover loses a sum. The log has the row count of a segment that its sketch then withholds.

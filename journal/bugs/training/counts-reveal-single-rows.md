@@ -52,6 +52,7 @@ So the noise hides an attacker little more. The first attack exceeded the margin
   It would also leave the published figures to a job that runs once.
 - **Warm starts that reuse their parent's counts** were not built. Counts without the newest 15 days cost .0007; .010 on `card_window-900k`, half as much as the noise.
   They would protect the smaller jobs too, but a warm start inherits no columns today, and cold starts and trials would still count.
+  [The calculation](../../decisions/counted-values.md#warm-starts-that-reuse-counts) gives the least useful interval.
 
 **Tests:** the last two of `tests/training/contract/test_histogram_noise.py`. The first fails without the rule.
 It first landed failing, with an AUC of .754 against the limit of .75: the expected failure's statistic had only 16 buckets with one row, and so an error of about .07.

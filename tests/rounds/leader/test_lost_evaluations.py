@@ -26,6 +26,12 @@ def test_sum_without_one_member_of_a_lost_sum_stays_closed(evaluations, interrup
     assert evaluations.count_rows(ALL_MEMBERS).state == "finished"
 
 
+def test_refusal_names_a_member_that_has_left_the_model(evaluations):
+    evaluations.count_rows(ALL_MEMBERS)
+    evaluations.system.coordinator.get_model().state.inactive_members.add("bank_5")
+    assert "by only 50 fraud rows (bank_5)" in evaluations.count_rows(ALL_MEMBERS - {5}).reason
+
+
 def test_repetition_leaves_out_a_member_that_the_lost_sum_lacked(evaluations):
     evaluations.count_rows(ALL_MEMBERS - {5}, "restart")
     assert evaluations.count_rows(ALL_MEMBERS).state == "finished"

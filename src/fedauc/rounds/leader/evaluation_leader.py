@@ -425,7 +425,8 @@ class EvaluationLeader(EpochLeader):
             reversed(earlier),
             key=lambda item: count_differing_rows(item.row_counts, current)[index],
         )
-        names = [key for key, pair in current.items() if pair != counts.get(key, (0, 0))]
+        pairs = counts.items() ^ current.items()
+        names = sorted({key for key, pair in pairs if any(pair)})
         isolated = f"the rows of {name}" if name else f"under min_sum_rows={min_count} rows"
         source, remedy = f"job {job_id}", f"use `fedauc job report {job_id}` until"
         if not has_report:
