@@ -1,10 +1,17 @@
-"""Reconnections for which a waiting round does not wait."""
+"""See journal/bugs/rounds/second-election-ends-the-wait.md."""
 
 import pytest
 
-from tests.rounds.job_steps import is_reconnection_awaited
+from tests.rounds.harness import System
+from tests.rounds.job_steps import restart_without_first_member
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count of elections is limited")
-def test_waiting_round_waits_for_a_reconnection_after_its_fifth_election():
-    assert is_reconnection_awaited(election_count=5, version_count=1)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a failed member")
+def test_waiting_round_waits_for_a_reconnection_after_four_leaders_have_waited():
+    system = System([(50, 200)] * 12)
+    system.start_job(rounds=4)
+    system.send_updates()
+    system.run_until_idle(40)
+    for _ in range(5):
+        restart_without_first_member(system, seconds=2)
+    assert system.count_rounds() == 1

@@ -53,16 +53,9 @@ def open_second_round(is_new_epoch: bool = False) -> System:
     return system
 
 
-def is_reconnection_awaited(election_count, version_count):
-    system = System([(50, 200)] * 12)
-    system.start_job(rounds=4)
-    for _ in range(version_count):
-        system.send_updates()
-    system.run_until_idle(40)
-    for _ in range(election_count):
-        system.restart()
+def restart_without_first_member(system, seconds):
+    system.restart()
     for member in system.members[1:]:
         member.connect()
     system.send_updates(range(1, 12))
-    system.run_until_idle(2)
-    return system.count_rounds() == system.get_status().job.last_version == version_count
+    system.run_until_idle(seconds)

@@ -12,7 +12,18 @@ The newest version's members would be too few, because a prompt round omits the 
 
 **Cost.** If a member fails during a job and elections are under 5 s apart, a waiting round commits after the fifth election instead of the second.
 
-**What remains.** After a fifth election, a reconnecting member can miss waiting rounds (`tests/known_issues/test_slow_reconnection.py`).
-A new leader cannot tell it from a failed member, so without a limit the round would never commit.
+**Second fix.** Two parts of the limit were avoidable.
+
+- Every election counted, also one whose leader failed before it had a quorum. Now an election counts only if its term has a `MembersReported`.
+  A new leader proposes that record when a round with a quorum stays open for an absent member. A leader that cannot commit it could not have
+  committed the version either, so the wait still ends. No format changes.
+- The exemption lasted for the whole term, so all waiting rounds of the next 5 s closed without the member. It now ends with its round.
+
+That costs one small log entry after an election. With a failed member and elections under 5 s apart, each waiting round now takes five
+of them (two if the member has no update in the job), where one term used to commit all.
+
+**What remains.** After four leaders have waited in one round, the fifth does not, so a member can miss that round (`tests/known_issues/test_slow_reconnection.py`).
+No rule avoids it. Take any rule under which a round commits although a member has failed and each term lasts 4 s. Let it commit in term *n*.
+A member that needs 4.5 s to reconnect has sent the same, nothing, up to that moment, and misses the round although term *n* lasts.
 
 **Test.** `tests/rounds/leader/test_participation_tracker.py`.

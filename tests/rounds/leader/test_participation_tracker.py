@@ -12,7 +12,7 @@ from fedauc.rounds.state.records import (
     RoundRepeated,
 )
 from tests.rounds.harness import System
-from tests.rounds.job_steps import is_reconnection_awaited, open_second_round, set_ceilings
+from tests.rounds.job_steps import open_second_round, restart_without_first_member, set_ceilings
 from tests.rounds.timers import IS_FIRST, OTHERS, create_timer, reach_quorum
 
 # A waiting round waits for a member that reconnects, and for a bounded time.
@@ -99,9 +99,35 @@ def test_repeated_round_waits_at_most_two_timeouts(is_reconnecting):
 
 
 @pytest.mark.parametrize("version_count", [0, 1])
-@pytest.mark.parametrize("election_count", [2, 3, 4])
+@pytest.mark.parametrize("election_count", [2, 3, 4, 5, 12])
 def test_waiting_round_waits_for_a_reconnection_after_elections(election_count, version_count):
-    assert is_reconnection_awaited(election_count, version_count)
+    system = System([(50, 200)] * 12)
+    system.start_job(rounds=4)
+    for _ in range(version_count):
+        system.send_updates()
+    system.run_until_idle(40)
+    for _ in range(election_count - 1):
+        system.restart()
+    restart_without_first_member(system, seconds=2)
+    assert system.count_rounds() == system.get_status().job.last_version == version_count
+
+
+@pytest.mark.parametrize(("has_participated", "election_count"), [(False, 2), (True, 5)])
+def test_member_that_elections_excluded_from_a_round_is_awaited_in_the_next_one(
+    has_participated, election_count
+):
+    system = System([(50, 200)] * 12)
+    system.start_job(rounds=4)
+    system.send_updates(range(0 if has_participated else 1, 12))
+    system.run_until_idle(40)
+    for _ in range(election_count):
+        restart_without_first_member(system, seconds=1)
+    system.send_updates(range(1, 12))
+    system.run_until_idle(2)
+    assert system.count_rounds() == 2
+    system.members[0].connect()
+    system.send_updates([0])
+    assert system.list_participants()[2] == list(range(12))
 
 
 @pytest.mark.parametrize(("has_participated", "election_count"), [(False, 2), (True, 5)])
@@ -112,11 +138,7 @@ def test_elections_do_not_extend_the_wait_for_a_failed_member(has_participated, 
     system.run_until_idle(40)
     for _ in range(election_count):
         assert system.count_rounds() == 1
-        system.restart()
-        for member in system.members[1:]:
-            member.connect()
-        system.send_updates(range(1, 12))
-        system.run_until_idle(4)
+        restart_without_first_member(system, seconds=4)
     assert system.count_rounds() == 2
 
 

@@ -202,8 +202,12 @@ def test_only_a_trial_without_a_quorum_soon_yields_to_a_daily_job(
     ] * (expected_state == "cancelled")
 
 
-@pytest.mark.parametrize("queue_seconds", [0, 2 * MAX_QUEUED_SECONDS])
-def test_trial_that_makes_progress_delays_the_daily_job_by_a_limited_time(system, queue_seconds):
+@pytest.mark.parametrize(
+    ("queue_seconds", "fault"), [(0, ""), (2 * MAX_QUEUED_SECONDS, ""), (0, "restart"), (0, "jump")]
+)
+def test_trial_that_makes_progress_delays_the_daily_job_by_a_limited_time(
+    system, queue_seconds, fault
+):
     def train_until(end_time):
         while system.now < end_time and get_job(system, 1).state == "running":
             system.send_updates()
@@ -213,6 +217,13 @@ def test_trial_that_makes_progress_delays_the_daily_job_by_a_limited_time(system
     train_until(queue_seconds)
     system.queue_job(rounds=2)
     queue_time = system.now
+    train_until(queue_time + MAX_QUEUED_SECONDS / 2)
+    if fault == "restart":
+        system.restart()
+        for member in system.members:
+            member.connect()
+    elif fault == "jump":
+        system.clock_offset_seconds += MAX_QUEUED_SECONDS
     train_until(queue_time + MAX_QUEUED_SECONDS - 200)
     assert get_job(system, 1).state == "running"
     train_until(queue_time + MAX_QUEUED_SECONDS + 100)

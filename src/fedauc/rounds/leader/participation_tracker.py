@@ -39,6 +39,7 @@ class ParticipationTracker:
         self._progress_time = now  # Of the open round's start or its newest report.
         self._declines: dict[int, str] = {}
         self._round_key = 0, 0
+        self.awaits_connection = False  # The round has its quorum, but stays open for that.
         self.refusals: dict[int, str] = {}  # Why an update of the open round was malformed.
         self.update_members()
         updates = [update for update in state.accepted.values() if update.job_id == job.job_id]
@@ -133,6 +134,9 @@ class ParticipationTracker:
         """
         now = self._get_time()
         close_time = self._compute_close_time(now)
+        self.awaits_connection = now < close_time < math.inf and bool(
+            (self.quorum.is_member & ~self._is_connected).any()
+        )
         if close_time < math.inf:
             return close_time if close_time > now else None
         if self._timer.get_deferral_deadline() <= now:  # The quorum may need the slow members.

@@ -331,7 +331,7 @@ class Coordinator:
     def _observe_record(self, record: DecodedRecord | None, index: int) -> None:
         if record is None:
             for model in self._models.values():
-                model.feed.election_count += 1
+                model.feed.record_election()
         elif isinstance(record, MembersEnrolled):
             self._add_runtimes()
         elif state := self.state.find_record_model(record):

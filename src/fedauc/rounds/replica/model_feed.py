@@ -28,11 +28,13 @@ from fedauc.rounds.state.records import (
     EvaluationCommitted,
     JobAborted,
     JobStarted,
+    MembersReported,
     UpdateRecord,
     VersionCommitted,
 )
 
-# This many elections per round restart the wait for a job's participants, and one for the others.
+# An election restarts a round's wait for the job's participants until this many new leaders have
+# waited in that round, and for the other members until one has. So the wait ends.
 MAX_AWAITED_ELECTION_COUNT = 4
 
 
@@ -44,7 +46,8 @@ class ModelFeed:
         reader: RecordReader,
         directory: WorkerDirectory,
     ) -> None:
-        self.election_count = 0  # In the log, since the newest version or start of a job.
+        # In the log, since the newest version or start of a job.
+        self._election_count, self._has_uncounted_election = 0, False
         self.declines: dict[str, Decline | None] = {}  # From each member's newest `Presence`.
         self._environment, self._state, self._reader = environment, state, reader
         self._directory = directory
@@ -53,7 +56,8 @@ class ModelFeed:
         self._published_version = 0  # Every worker that has a publication has at least this one.
         self._staged: list[UpdateRecord] | None = None  # Set while every worker holds them.
         self._promoted: PromotedModel | None = None
-        self._default_disconnect_time = -math.inf
+        self._election_time = -math.inf
+        self.unawaited_members: set[str] = set()  # This term's election does not delay their round.
 
     @property
     def _workers(self) -> dict[int, WorkerModel]:
@@ -69,18 +73,24 @@ class ModelFeed:
 
     def get_disconnect_time(self, name: str) -> float:
         times = self._directory.disconnect_times[self._state.name]
-        return times.get(name, self._default_disconnect_time)
+        return times.get(name, -math.inf if name in self.unawaited_members else self._election_time)
+
+    def record_election(self) -> None:
+        self._has_uncounted_election = True
 
     def start_term(self) -> None:
-        """Only a round's first elections restart the wait for members, so that the wait ends."""
-        now, self._unpublished = self._environment.get_monotonic_time(), None
-        self._default_disconnect_time = now if self.election_count <= 1 else -math.inf
-        if self.election_count <= MAX_AWAITED_ELECTION_COUNT:
-            self._directory.record_disconnections(self._state.name, self._list_participants())
+        self._election_time, self._unpublished = self._environment.get_monotonic_time(), None
+        self.unawaited_members = {item.name for item in self._state.roster if self._election_count}
+        if self._election_count < MAX_AWAITED_ELECTION_COUNT:
+            self.unawaited_members -= set(self._list_participants())
 
     def observe_record(self, record: DecodedRecord, is_serving: bool) -> None:
+        """An election counts at its term's first `MembersReported`, which a wait causes."""
         if isinstance(record, JobStarted | VersionCommitted):
-            self.election_count = 0
+            self._election_count, self._has_uncounted_election = 0, False
+            self.unawaited_members = set()
+        elif isinstance(record, MembersReported) and self._has_uncounted_election:
+            self._election_count, self._has_uncounted_election = self._election_count + 1, False
         if is_serving and isinstance(
             record, JobStarted | JobAborted | VersionCommitted | EvaluationCommitted
         ):

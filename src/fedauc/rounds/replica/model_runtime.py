@@ -43,6 +43,7 @@ from fedauc.rounds.state.records import (
     DecodedRecord,
     EvaluationCommitted,
     JobAborted,
+    JobQueued,
     Record,
     RoundRepeated,
     VersionCommitted,
@@ -94,8 +95,9 @@ class ModelRuntime:
         self._reports = ReportCollector(0)
         # When the job's start or newest version was applied. None if it predates this process.
         self._advance_time: float | None = None
+        self._queue_times: dict[int, float] = {}  # The same for each queued job, by its ID.
         self._term_start_time = -math.inf
-        self._queued_since = 0, 0.0  # The ID of a job that waits for a trial, and since when.
+        self._is_wait_unrecorded = False  # Whether this term has not yet waited for a connection.
         self._barrier_index = 0  # Rounds wait until this index is applied.
         self._leader: EpochLeader | None = None
         self._start: QueuedStart | None = None
@@ -171,6 +173,7 @@ class ModelRuntime:
 
     def start_term(self) -> None:
         self._term_start_time = self._environment.get_monotonic_time()
+        self._is_wait_unrecorded = True
         self.feed.start_term()
 
     def end_term(self) -> None:
@@ -193,10 +196,16 @@ class ModelRuntime:
 
     def observe_record(self, record: DecodedRecord, log_index: int, is_new: bool) -> None:
         """`record` is this model's, and has been applied. It `is_new` since the process's start."""
+        unawaited_members = self.feed.unawaited_members
         self.feed.observe_record(record, bool(self._proposer.serving_term))
+        if self._leader and unawaited_members and not self.feed.unawaited_members:
+            self._leader.participation.restore_times(self.feed.get_disconnect_time, None)
         if self.state.job_state.snapshot_index == log_index:
             self._advance_time = self._environment.get_monotonic_time() if is_new else None
             self._repetition = None
+        if isinstance(record, JobQueued) and is_new:
+            times = self._queue_times | {record.job_id: self._environment.get_monotonic_time()}
+            self._queue_times = {key: times[key] for key in times.keys() & self.state.queue.keys()}
         if isinstance(record, RoundRepeated) and self._leader:
             self.stop_rounds()
             self._repetition = record, self._environment.get_monotonic_time()
@@ -308,6 +317,9 @@ class ModelRuntime:
             self._deadline = -math.inf
             return
         self._leader.advance_state()
+        if self._is_wait_unrecorded and self._leader.participation.awaits_connection:
+            self._is_wait_unrecorded = False
+            self._propose_reports()  # See `ModelFeed.observe_record`.
         self._check_deadlines(job)
         if self.has_pending_abort() or self._epochs.is_broken:
             self._deadline = -math.inf
@@ -316,10 +328,7 @@ class ModelRuntime:
         now = self._environment.get_monotonic_time()
         if self._get_reports().deadline <= now:
             self._propose_reports()
-        if self._advance_time is None:  # Only the wall clock spans this replica's restart.
-            open_seconds = self._environment.get_wall_time() - job.advanced_at
-        else:
-            open_seconds = now - self._advance_time
+        open_seconds = self._measure_age(self._advance_time, job.advanced_at)
         limit_seconds = job.round_deadline_seconds
         outage_time = self._proposer.log_waits.get_outage_time(now, limit_seconds)
         served_seconds = now - max(self._term_start_time, outage_time)
@@ -334,9 +343,9 @@ class ModelRuntime:
         self._deadline = min(self._deadline, now + max(remaining_seconds, MIN_TIMER_SECONDS))
         if job.is_trial and (next_job := self.state.get_next_job()) and not next_job.is_trial:
             self._deadline = min(self._deadline, now + TRIAL_CHECK_SECONDS)
-            if self._queued_since[0] != next_job.job_id:
-                self._queued_since = next_job.job_id, now
-            if (queued_seconds := now - self._queued_since[1]) >= MAX_QUEUED_SECONDS:
+            queue_time = self._queue_times.get(next_job.job_id)
+            queued_seconds = self._measure_age(queue_time, next_job.submitted_at)
+            if queued_seconds >= MAX_QUEUED_SECONDS:
                 self._yield_trial(job, next_job, f"delayed that job for {queued_seconds:.0f} s")
             elif min(open_seconds, served_seconds) >= TRIAL_YIELD_SECONDS:
                 cause = f"no version for {open_seconds:.0f} s"
@@ -344,6 +353,11 @@ class ModelRuntime:
                     self._yield_trial(job, next_job, f"{cause}, and no quorum")
                 elif open_seconds >= MAX_TRIAL_ROUND_SECONDS:
                     self._yield_trial(job, next_job, cause)
+
+    def _measure_age(self, monotonic_time: float | None, wall_time: float) -> float:
+        if monotonic_time is None:  # Only the wall clock spans this replica's restart.
+            return self._environment.get_wall_time() - wall_time
+        return self._environment.get_monotonic_time() - monotonic_time
 
     def _has_proposed_result(self, job: Job) -> bool:
         return any(
