@@ -1,16 +1,20 @@
 """One contract for every kind of archive store."""
 
+import re
 import secrets
 import threading
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
 from fedauc.deployment.archive_store import ArchiveStore, ArchiveStoreError, normalize_archive_url
 from fedauc.simulation.cluster.local_cluster import reserve_port
+from testing.s3_proxy import run_s3_proxy
 from testing.s3_server import ENVIRONMENT
 
 
@@ -124,6 +128,49 @@ def test_every_gap_before_the_last_entry_is_named(store):
             store.check_completeness()
         store.create_object(index, b"entry")
     store.check_completeness()
+
+
+@contextmanager
+def run_archive_proxy(s3_url, indexes):
+    """Yield a proxy, and a store behind it that has objects at `indexes`."""
+    url = s3_url.format(prefix=f"tests/{secrets.token_hex(4)}")
+    endpoint = parse_qs(urlsplit(url).query)["endpoint"][0]
+    with run_s3_proxy(endpoint) as proxy:
+        (store := ArchiveStore(url.replace(endpoint, proxy.endpoint))).initialize("cluster")
+        for index in indexes:
+            store.create_object(index, b"entry")
+        yield proxy, store
+
+
+def truncate_listing(exchange, page_size):
+    """Keep the first `page_size` objects of a listing, and add no continuation token."""
+    if not exchange.is_listing:
+        return exchange
+    body = exchange.body
+    for item in re.findall(b"<Contents>.*?</Contents>", body)[page_size:]:
+        body = body.replace(item, b"").replace(b"<IsTruncated>false", b"<IsTruncated>true")
+    return exchange._replace(body=body)
+
+
+@pytest.mark.parametrize("page_size", [1, 4, 5])
+def test_listing_that_is_truncated_without_a_token_hides_no_entry(s3_url, page_size):
+    with run_archive_proxy(s3_url, [*range(1, 6), *range(7, 13)]) as (proxy, store):
+        proxy.change_response = partial(truncate_listing, page_size=page_size)
+        assert store.find_listed_end() == 12
+        with pytest.raises(ArchiveStoreError, match=f"up to 12, but lacks entries/{6:016d}"):
+            store.check_completeness()
+
+
+def test_listing_ends_although_an_entry_is_created_after_each_request(s3_url):
+    def create_entry(exchange):
+        if exchange.is_listing and (index := next(indexes, None)):
+            store.create_object(index, b"entry")
+        return exchange
+
+    indexes = iter(range(4, 50))
+    with run_archive_proxy(s3_url, range(1, 4)) as (proxy, store):
+        proxy.change_response = create_entry
+        assert 3 <= store.find_listed_end() < 10
 
 
 def test_initialization_is_repeatable_and_bound_to_one_cluster(store, url, tmp_path):

@@ -21,6 +21,7 @@ from urllib.parse import unquote, urlsplit
 from fedauc.data.storage import s3_settings
 from fedauc.errors import FedaucError
 from fedauc.files import sync_path
+from fedauc.replication.contract.archive import find_last_index
 
 IDENTITY_NAME, ENTRY_DIRECTORY = "identity", "entries"
 MAX_ERROR_LENGTH = 400
@@ -42,7 +43,8 @@ class _Backend(Protocol):
 
     def stat_object(self, name: str) -> object: ...
 
-    def list_entry_names(self) -> list[str]: ...
+    def list_entry_names(self, after_name: str) -> list[str]:
+        """Names up to `after_name` may be omitted."""
 
 
 class ArchiveStore:
@@ -126,8 +128,20 @@ class ArchiveStore:
         return max(self._list_indexes(), default=0)
 
     def _list_indexes(self) -> set[int]:
-        with self._convert_errors():
-            names = self._backend.list_entry_names()
+        """obstore takes a truncated page without a continuation token for the whole listing.
+
+        So the listing continues until it adds no name, or has reached an entry that is newer than
+        this call, because a leader may keep writing.
+        """
+        names, newer_name = set[str](), ""
+        while newer_name not in names:
+            with self._convert_errors():
+                new_names = set(self._backend.list_entry_names(max(names, default=""))) - names
+            if not new_names:
+                break
+            if names and not newer_name:
+                newer_name = _format_name(find_last_index(self) + 1).rpartition("/")[2]
+            names |= new_names
         return {int(name) for name in names if re.fullmatch("[0-9]{16}", name)}
 
     def _read_identity(self) -> bytes:
@@ -215,7 +229,7 @@ class _DirectoryBackend:
     def stat_object(self, name: str) -> object:
         return (self._directory / name).stat()
 
-    def list_entry_names(self) -> list[str]:
+    def list_entry_names(self, after_name: str) -> list[str]:
         return [path.name for path in (self._directory / ENTRY_DIRECTORY).iterdir()]
 
     def _is_next_entry(self, name: str) -> bool:
@@ -275,6 +289,7 @@ class _S3Backend:
     def stat_object(self, name: str) -> object:
         return self._store.head(name)
 
-    def list_entry_names(self) -> list[str]:
-        batches = self._store.list(ENTRY_DIRECTORY)
+    def list_entry_names(self, after_name: str) -> list[str]:
+        offset = f"{ENTRY_DIRECTORY}/{after_name}" if after_name else None
+        batches = self._store.list(ENTRY_DIRECTORY, offset=offset)
         return [item["path"].rpartition("/")[2] for batch in batches for item in batch]
