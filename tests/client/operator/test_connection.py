@@ -30,6 +30,7 @@ CHUNK = api.PutChunk(bytes(250_000))
 class StubCluster:
     leader_id = 1
     is_answering = True
+    detail = ""
     replicated_bytes = 0
     remaining_bytes = 0  # Each status reports one more, and then the held requests are answered.
 
@@ -52,7 +53,8 @@ class StubCluster:
             is_leader = replica_id == self.leader_id
             outcome, body = ("ok", replica_id) if is_leader else ("unavailable", "it follows")
             if isinstance(call.request, api.GetStatus):
-                log = LogStatus("leader" if is_leader else "follower", 1, self.leader_id, 1, 1)
+                role = "leader" if is_leader else "follower"
+                log = LogStatus(role, 1, self.leader_id, 1, 1, self.detail * is_leader)
                 status = api.ReplicaStatus(replica_id, log, 0, is_leader, 0, [])
                 if held_calls:
                     self.replicated_bytes += 1
@@ -92,6 +94,15 @@ async def test_leader_that_answers_only_pings_times_out(cluster, tmp_path):
     cluster.is_answering = False
     with pytest.raises(UnavailableError, match="replica 1: no response"):
         await client.call_leader(CHUNK, int)
+
+
+@run_in_loop
+async def test_timeout_names_what_the_leader_waits_for(cluster, tmp_path):
+    client = await cluster.connect(tmp_path, timeout_seconds=3)
+    cluster.is_answering, cluster.detail = False, "reads wait for the archive: access denied"
+    with pytest.raises(UnavailableError) as error:
+        await client.call_leader(CHUNK, int)
+    assert f"replica 1: {cluster.detail}" in str(error.value)
 
 
 @pytest.mark.parametrize("next_leader_id", [1, 2])

@@ -146,10 +146,11 @@ class ClusterConnection:
             with suppress(FedaucError):  # The request fails too.
                 while True:
                     await asyncio.sleep(self._timeout_seconds / PROBES_PER_TIMEOUT)
-                    byte_count = (await self._probe_replica(replica_id)).replicated_bytes
-                    if previous_bytes is not None and byte_count > previous_bytes:
+                    status = await self._probe_replica(replica_id)
+                    if previous_bytes is not None and status.replicated_bytes > previous_bytes:
                         progress_time = time.monotonic()
-                    previous_bytes = byte_count
+                    previous_bytes = status.replicated_bytes
+                    reasons[replica_id] = status.log.detail or timeout_reasons[replica_id]
 
         async def call_and_watch(replica_id: int) -> Result:
             watcher = asyncio.create_task(watch_replication(replica_id))
