@@ -5,10 +5,11 @@ from fedauc.replication.contract import records
 from tests.replication.support import ScriptedCluster, read_available_entries
 
 
-def check_repair_from_former_leader():
+def check_repair_from_former_leader(entry_count=1):
     cluster = ScriptedCluster(3)
     leader_id, *other_ids = cluster.list_leader_first()
-    index = cluster.commit_entry(b"last of its term")
+    for _ in range(entry_count):
+        index = cluster.commit_entry(b"last of its term")
     cluster.stop_replica(leader_id)
     cluster.scheduler.run_for(3)
     for replica_id in other_ids:

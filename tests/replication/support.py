@@ -158,3 +158,22 @@ class ScriptedCluster(Cluster):
         disk = self.disks[replica_id]
         (name,) = [name for name in disk.list_files() if content in disk.read(name)]
         disk.flip_bit(name, disk.read(name).index(content), 0)
+
+
+def create_cluster_with_torn_entry():
+    """One of five is down. The others restart, and only the leader has the last, torn append."""
+    cluster = ScriptedCluster(5)
+    *live_ids, down_id = cluster.list_leader_first()
+    cluster.isolate_replica(live_ids[0])
+    index = cluster.propose_entry(b"torn entry")
+    cluster.scheduler.run_for(0.05)
+    for replica_id in range(5):
+        cluster.stop_replica(replica_id)
+    cluster.flip_bit_in(live_ids[0], b"torn entry")
+    slot_offset = (index - 1) * records.INDEX_SLOT_BYTES
+    cluster.disks[live_ids[0]].damage_file(records.get_index_name(1), (slot_offset, None))
+    cluster.intercept = None
+    for replica_id in live_ids:
+        cluster.start_replica(replica_id)
+    cluster.scheduler.run_for(10)
+    return cluster, down_id

@@ -20,7 +20,13 @@ that segment file, the header of K is lost as well, and no peer can serve the ri
 **Second fix.** If K has term t + 1 and a proven earlier entry has term t, the gaps between them have term t. A replica that has K
 now requests them with that term, so the candidate's holder serves it.
 
-**Open.** If a term in between has no proven entry, the repair still waits where K is the last entry of its segment (`tests/known_issues/test_log_format_2.py`),
-or that replica has lost the header of K + 1 too. The same files arise if K - 1 was that term's only entry, and the candidate comes from a copied backup.
+**Third fix.** A term begins with an empty entry. If K's offset in its segment shows that K - 1 has data, then K - 1 has the term of K - 2, whatever
+terms were skipped. The replica requests it with that term. This is a proof, because a proven K was appended after the log's own K - 1. It repaired both
+expected failures. With `>=` in place of `>`, a former leader's uncommitted entry replaces an empty one, which a new test detects.
+`test_candidate_is_not_accepted_before_every_peer_has_answered` now also erases K on the second replica, which would otherwise have that proof.
+
+**Open.** After a skipped term, the repair still waits if K begins a segment (`tests/known_issues/test_log_format_2.py`), if K - 1 is empty,
+or if no replica with K has only K - 1 to repair. The length of the previous segment proves nothing: the same files arise if K - 1 was the only entry of
+a skipped term, and that segment comes from a copied backup.
 
 **Test.** `tests/replication/storage/test_released_formats.py`.

@@ -36,3 +36,31 @@ prove nothing. Only a counter outside the snapshot, such as a hypervisor's gener
 C stops, and A and B commit an entry. A is then lost for good, and B's disk is wiped. C and the empty B have the same disks and
 messages as if A and B had committed nothing, or any number of entries. So no output of `recover` can depend on that entry. Only a commit
 that waits for every replica would prevent it, and the fault budget promises commits with one replica down.
+
+## The stops that remain, checked against the code
+
+`tests/replication/consensus/test_ambiguous_losses.py` builds both histories of each case, and requires the reachable replicas' files to be equal byte for byte.
+In the first history a new leader would lose nothing. In the second it would reuse the index of a committed entry.
+
+| Case | First history | Second history |
+|---|---|---|
+| Two of three lose their newest segment | C has every entry | A and B committed one more while C was down |
+| Four of five restart with a torn entry | Only A had the entry | A, B and E committed it, and B was rolled back |
+| One of three is destroyed, and the leader A restarts | A's disk is intact | A and C committed an entry while B heard nothing, A was rolled back, and C is only down |
+
+Three narrower cases differ in more than those files. None was built, because each changes the quorum rule and its model:
+
+- *With an archive,* it shows the last entry that a client has seen. The operator's forced generation uses that, and loses nothing. Replicas cannot sign one.
+- *C led the newest term, and still runs.* It lacks an entry only if A and B elected another leader, which their terms would show. But two known losses exceed the budget,
+  so nothing says that either term is current. Two directories that are restored from incomplete copies look the same.
+- *A stops cleanly.* It could leave a digest of its files with B. The recorded case was a kill.
+
+## The archive is unreachable
+
+First history: the archive is down for everyone. Second history: only the three replicas are cut off, from the archive and from the operator, who has restored
+a new generation from it. That generation has committed other versions and revocations. The old replicas have the same disks and messages in both, so any commit, read or
+confirmed revocation in the first is a reused version number, a stale answer or a lost revocation in the second. Only a lease would separate them, and it needs a clock.
+
+The avoidable parts were checked on three real replicas, with the archive's directory renamed. The term stayed 2 for 45 s, and 3 for 40 s after a restart of all three,
+so [the elections](archive-wait-looked-like-a-stall.md) have ended. `status` named the store's error. The other commands
+[did not](../client/timeout-hid-the-archive.md).

@@ -5,7 +5,12 @@ from fedauc.replication.contract import records
 from fedauc.replication.contract.filesystem import LocalFileSystem, MissingFileError
 from fedauc.replication.contract.generation import GenerationError
 from fedauc.replication.contract.interface import EntryUnavailableError
-from tests.replication.support import DROP, ScriptedCluster, read_available_entries
+from tests.replication.support import (
+    DROP,
+    ScriptedCluster,
+    create_cluster_with_torn_entry,
+    read_available_entries,
+)
 
 
 def create_cluster_with_history():
@@ -149,25 +154,6 @@ def test_slow_link_carries_each_large_entry_once(first_source):
     scheduler.run_for(5 * transfer_seconds)
     assert len(arrival_times) == 4
     assert cluster.get_status(4).role == "follower"
-
-
-def create_cluster_with_torn_entry():
-    """One of five is down. The others restart, and only the leader has the last, torn append."""
-    cluster = ScriptedCluster(5)
-    *live_ids, down_id = cluster.list_leader_first()
-    cluster.isolate_replica(live_ids[0])
-    index = cluster.propose_entry(b"torn entry")
-    cluster.scheduler.run_for(0.05)
-    for replica_id in range(5):
-        cluster.stop_replica(replica_id)
-    cluster.flip_bit_in(live_ids[0], b"torn entry")
-    slot_offset = (index - 1) * records.INDEX_SLOT_BYTES
-    cluster.disks[live_ids[0]].damage_file(records.get_index_name(1), (slot_offset, None))
-    cluster.intercept = None
-    for replica_id in live_ids:
-        cluster.start_replica(replica_id)
-    cluster.scheduler.run_for(10)
-    return cluster, down_id
 
 
 def test_leader_with_a_torn_entry_names_the_replica_that_it_waits_for():

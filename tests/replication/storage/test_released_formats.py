@@ -2,6 +2,7 @@
 
 import itertools
 import zipfile
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -19,11 +20,12 @@ from testing.deterministic.log_checker import CommittedEntry
 from testing.deterministic.scheduler import Scheduler
 from tests.replication.lost_headers import (
     check_adjacent_header_repair,
+    check_repair_from_former_leader,
     create_cluster_with_two_terms,
     skip_terms,
     stop_and_erase_headers,
 )
-from tests.replication.support import DROP
+from tests.replication.support import DROP, ScriptedCluster
 
 # format_1_logs.zip holds three replicas' logs, as the first release wrote them.
 #
@@ -127,12 +129,49 @@ def test_format_2_headers_of_consecutive_terms_are_repaired_at_a_segment_boundar
     assert checked_count >= 5
 
 
+@pytest.mark.parametrize(
+    "entry_count", [*range(1, 7), *range(8, 12)]
+)  # The seventh ends a segment.
+@pytest.mark.parametrize(
+    "check_repair", [check_repair_from_former_leader, partial(check_adjacent_header_repair, 0)]
+)
+def test_format_2_header_with_data_is_repaired_after_a_term_without_a_leader(
+    monkeypatch, check_repair, entry_count
+):
+    skip_terms(monkeypatch)
+    monkeypatch.setattr(records, "encode_link", lambda previous_term: bytes(16))
+    check_repair(entry_count)
+
+
+@pytest.mark.parametrize("entry_count", range(1, 10))
+def test_stale_entry_does_not_replace_the_only_entry_of_a_term(monkeypatch, entry_count):
+    monkeypatch.setattr(records, "encode_link", lambda previous_term: bytes(16))
+    cluster = ScriptedCluster(3)
+    leader_id, *other_ids = cluster.list_leader_first()
+    for _ in range(entry_count):
+        cluster.commit_entry(b"committed")
+    cluster.isolate_replica(leader_id)
+    index = cluster.propose_entry(b"uncommitted")
+    cluster.wait_until(lambda: len(cluster.checker.committed) >= index)
+    cluster.stop_replica(leader_id)
+    cluster.intercept = None
+    cluster.force_election()
+    cluster.commit_entry(b"committed")
+    cluster.scheduler.run_for(2)
+    for replica_id in other_ids:
+        stop_and_erase_headers(cluster, replica_id, [index])
+    cluster.start_all_replicas()
+    cluster.scheduler.run_for(10)
+    for replica_id in other_ids:
+        assert cluster.processes[replica_id].store.is_gap(index)
+
+
 def test_candidate_is_not_accepted_before_every_peer_has_answered(monkeypatch):
     skip_terms(monkeypatch)
     monkeypatch.setattr(records, "encode_link", lambda previous_term: bytes(16))
     cluster, index = create_cluster_with_two_terms()
     stop_and_erase_headers(cluster, 0, [index])
-    stop_and_erase_headers(cluster, 1, [index - 1])
+    stop_and_erase_headers(cluster, 1, [index - 1, index])
     cluster.intercept = lambda sender_id, _, message: (
         DROP if sender_id == 2 and isinstance(message.body, RepairResponse) else 0
     )

@@ -220,14 +220,31 @@ class Repair:
         """Return the entry's term, or its upper bound for a gap.
 
         In formats 1 and 2, a term's first header names no predecessor. But an entry between one of
-        term t and the first of term t + 1 has term t.
+        term t and the first of term t + 1 has term t. An entry with data begins no term.
         """
         store = self._store
         term = store.get_term(index)
         is_first_gap = index > 1 and store.is_gap(index) and not store.is_gap(index - 1)
+        if is_first_gap and self._is_gap_with_data(index):
+            return store.get_term(index - 1)
         if not is_first_gap or store.get_term(index - 1) != term - 1:
             return term
         for next_index in range(index, min(index + _MAX_INFERRED_GAP_COUNT, store.last_index) + 1):
             if not (record := store.locate_record(next_index)[1]).is_gap:
                 return term if record.header.previous_term else term - 1
         return term
+
+    def _is_gap_with_data(self, index: int) -> bool:
+        """Return whether the next record's offset proves that. The previous one is no gap."""
+        store = self._store
+        if index >= store.last_index:
+            return False
+        first_index, later = store.locate_record(index + 1)
+        offset = store.locate_record(index - 1)[1].end_offset if index > first_index else 0
+        return (
+            index >= first_index
+            and chain.has_proven_offset(later)
+            and later.offset > offset + records.RECORD_PREFIX_BYTES
+            # The index file may be of another history than the segment.
+            and records.is_prefix_intact(store.filesystem, first_index, later)
+        )

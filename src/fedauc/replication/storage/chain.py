@@ -44,16 +44,20 @@ def link_record(record: Record, successor: Record | None) -> Record:
 
 
 def is_linked_by_offset(candidate: Record, later: Record) -> bool:
-    """Return whether `later` is proven, of format 1 or 2, and one empty entry after `candidate`.
-
-    A header from a peer has `durable_index=0`, and may have been written into another history.
-    """
+    """Return whether `later` has a proven offset, and is one empty entry after `candidate`."""
     return (
-        not (later.is_gap or later.header.linked_term)
-        and later.header.durable_index > 0
+        has_proven_offset(later)
         and later.header.term > candidate.header.term
         and later.offset == candidate.end_offset + RECORD_PREFIX_BYTES
     )
+
+
+def has_proven_offset(record: Record) -> bool:
+    """Return whether `record` is proven, and was appended in format 1 or 2.
+
+    A header from a peer has `durable_index=0`, and may have been written into another history.
+    """
+    return not (record.is_gap or record.header.linked_term) and record.header.durable_index > 0
 
 
 def is_predecessor(header: Header, next_header: Header) -> bool:
