@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from functools import partial
 
+from fedauc.rounds.worker.member_link import MESSAGES_PER_MODEL
 from fedauc.simulation.network.bottleneck import Stream
 from testing.deterministic.false_reports import FALSE_REPORTS, FalseReports, start_hostile_member
 from testing.deterministic.links import Endpoint, FlowEnd, Machine, connect_endpoints
@@ -60,10 +61,24 @@ class RoundTraffic:
         scheduler.random.shuffle(self.connections)
         for index in range(settings.hostile_count):
             start_hostile_member(scheduler, f"hostile_{index}", workers, settings.false_reports)
+        self._workers = workers
         scheduler.run_for(2.0)
         for _ in range(settings.foreign_stream_count):
             stream = Stream([self.machine.downlink], lambda: scheduler.now, scheduler.call_later)
             stream.write_bytes(1 << 62, lambda start, end: None)
+
+    def start_flood(self, member_count: int, message_bytes: int, is_inbound: bool) -> None:
+        """Add members whose queue of messages, or of answers to them, never becomes empty."""
+
+        def send_message(sender: FlowEnd) -> None:
+            sender.send(message_bytes, partial(send_message, sender))
+
+        for index in range(member_count):
+            member = Endpoint(member_name=f"flooding_{index}")
+            worker = self._workers[index % len(self._workers)]
+            end = connect_endpoints(self.scheduler, worker, member, 0.03)
+            for _ in range(MESSAGES_PER_MODEL):
+                send_message(end.peer if is_inbound else end)
 
     def compute_min_seconds(self) -> float:
         """Return the time that a round's larger direction needs on the link."""
@@ -74,7 +89,7 @@ class RoundTraffic:
     def count_lost_packets(self) -> int:
         return self.machine.uplink.lost_packet_count + self.machine.downlink.lost_packet_count
 
-    def run_round(self) -> list[float]:
+    def run_round(self, timeout_seconds: float = 1e3) -> list[float]:
         """Return the seconds from the model's publication to each update's arrival, ascending."""
         scheduler, settings = self.scheduler, self.settings
         start_time, arrivals, copies = scheduler.now, list[float](), list[None]()
@@ -89,7 +104,9 @@ class RoundTraffic:
 
         for end in self.connections:
             end.send(settings.model_bytes, partial(answer_model, end))
-        scheduler.run_until(lambda: len(arrivals) == len(self.connections), "a round", 1e3, 0.01)
+        scheduler.run_until(
+            lambda: len(arrivals) == len(self.connections), "a round", timeout_seconds, 0.01
+        )
         scheduler.run_for(STEP_SECONDS)
         for end in self._followers:
             end.send(settings.record_bytes, partial(copies.append, None))

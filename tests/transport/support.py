@@ -3,19 +3,23 @@
 import asyncio
 import functools
 import os
+from concurrent.futures import Future
 from contextlib import ExitStack, asynccontextmanager
 from datetime import timedelta
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import psutil
 import uvloop
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from fedauc.files import write_private_file
 from fedauc.pki.authority import Authority, encode_certificate, encode_key, generate_key
 from fedauc.pki.certificates import Credentials
 from fedauc.transport import endpoints
-from fedauc.transport.connection import Limits
+from fedauc.transport.connection import Connection, Limits
 from fedauc.transport.link import create_link_memory, open_link
+from testing.deterministic.scheduler import Scheduler
 from tests.support import wait_until_async
 
 HOST = "127.0.0.1"
@@ -133,3 +137,37 @@ async def serve_with_link(network, limits=LIMITS):
     server = await endpoints.serve(HOST, 0, network.replica, limits, network.served, link=link)
     network.server = close_after_test(server)
     return link
+
+
+def count_stalled_seconds(round_trip_seconds, message_interval_seconds):
+    """Run a member's connection for a virtual minute, with an answered message at intervals."""
+    scheduler, key = Scheduler(0), generate_key().public_key()
+    certificate = Authority.create_root("test").issue_certificate(
+        "member", "bank", key, timedelta(days=1), None
+    )
+    ssl_object = SimpleNamespace(getpeercert=lambda _: certificate.public_bytes(Encoding.DER))
+    loop = SimpleNamespace(
+        create_future=Future, call_later=scheduler.call_later, time=lambda: scheduler.now
+    )
+    with patch.object(asyncio, "get_running_loop", return_value=loop):
+        client = Connection(LIMITS, lambda item: item.await_acceptance(list), None, "ws://replica/")
+        server = Connection(LIMITS, Connection.confirm_acceptance, None)
+    client.may_pause_pings, server.on_message = True, server.send
+    for sender, receiver in (server, client), (client, server):
+        transport = SimpleNamespace(
+            write=functools.partial(
+                scheduler.call_later, round_trip_seconds / 2, receiver.data_received
+            ),
+            is_closing=bool,
+            get_write_buffer_size=int,
+            get_extra_info=lambda name: ssl_object,
+        )
+        sender.connection_made(transport)
+    scheduler.run_for(round_trip_seconds)
+    stalled_seconds = 0
+    for index in range(120):
+        scheduler.run_for(0.5)
+        stalled_seconds += 0.5 * (client.is_stalled or server.is_stalled)
+        if index % (2 * message_interval_seconds) == 0:
+            client.send(b"message")
+    return stalled_seconds

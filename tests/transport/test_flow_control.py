@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.credit import UNMETERED_BYTES, CreditFlow, CreditReport
-from fedauc.transport.link import MIN_SLICE_BYTES, create_link_memory
+from fedauc.transport.link import MIN_SLICE_BYTES, Transfer, create_link_memory
 from fedauc.transport.listener import bind_socket
 from testing.deterministic.false_reports import FALSE_REPORTS
 from testing.deterministic.links import Endpoint, Machine, connect_endpoints
@@ -205,6 +205,45 @@ def test_false_credit_reports_do_not_double_the_first_collection(settings, seed)
     for reports in FALSE_REPORTS.values():
         changes = {"hostile_count": settings.member_count // 20, "false_reports": reports}
         assert RoundTraffic(replace(settings, **changes), seed).run_round()[-1] < 2 * honest_seconds
+
+
+@pytest.mark.parametrize("worker_count", [1, 7])
+@pytest.mark.parametrize(
+    ("message_bytes", "is_inbound"), [(4 << 20, True), (100_000, True), (29_000, False)]
+)
+def test_endless_transfers_of_a_twentieth_of_the_members_lengthen_a_round_by_under_half(
+    message_bytes, is_inbound, worker_count
+):
+    traffic = RoundTraffic(replace(SETTINGS, worker_count=worker_count))
+    max_seconds = 1.5 * run_rounds(traffic, 2)
+    traffic.start_flood(10, message_bytes, is_inbound)
+    for _ in range(2):
+        assert traffic.run_round(timeout_seconds=5)[-1] < max_seconds
+
+
+def test_reconnecting_does_not_renew_the_quantum():
+    """Each transfer of member 0 enters at the front, and is followed by the next."""
+    scheduler, admitted_ids = Scheduler(0), []
+    queue = Machine(scheduler, 1e6, 1).create_process(serves_members=True).link.outbound
+
+    def add_transfer(member_id, position):
+        byte_counts = [MIN_SLICE_BYTES]
+
+        def admit_bytes(byte_count):
+            byte_counts.clear()
+            admitted_ids.append(member_id)
+            if member_id == 0 and len(admitted_ids) < 300:
+                add_transfer(0, 0.0)
+
+        get_quantum = partial(int, 2 * MIN_SLICE_BYTES)
+        transfer = Transfer(partial(sum, byte_counts), admit_bytes, get_quantum, position)
+        queue.add_transfer(replace(transfer, member_id=member_id))
+
+    for member_id in range(1, 101):
+        add_transfer(member_id, 1.0)
+    add_transfer(0, 0.0)
+    scheduler.run_for(10)
+    assert admitted_ids.index(100) < 104
 
 
 def test_reconnecting_does_not_renew_unused_credit():

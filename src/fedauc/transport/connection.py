@@ -118,7 +118,6 @@ class Connection(asyncio.Protocol):
         self._is_peer_stalled = self._has_reported_stall = False
         self._rate_clock = 0.0  # When the messages so far would have arrived at the maximum rate.
         self._is_throttled = False
-        self._longest_message_bytes = 0  # Of those that were sent.
 
     @property
     def is_stalled(self) -> bool:
@@ -129,7 +128,6 @@ class Connection(asyncio.Protocol):
         """With `is_urgent`, this connection precedes the others that wait for the link."""
         if self._check_writable():
             self._silent_intervals, self._idle_intervals = max(self._silent_intervals, 0), 0
-            self._longest_message_bytes = max(self._longest_message_bytes, len(data))
             self._flow.send_message(data, is_urgent)
 
     def discard_messages(self, is_obsolete: Callable[[bytes], bool]) -> None:
@@ -332,7 +330,7 @@ class Connection(asyncio.Protocol):
         if self.is_open and self._transport:
             limit = self._limits.max_buffered_bytes
             unsent_bytes = self._transport.get_write_buffer_size() + self._flow.queued_bytes
-            if unsent_bytes > limit + MAX_BURST_MESSAGE_COUNT * self._longest_message_bytes:
+            if unsent_bytes > limit + MAX_BURST_MESSAGE_COUNT * self._flow.longest_message_bytes:
                 self.abort(f"peer is not reading: over {limit} bytes are unsent")
         return self.is_open
 
@@ -394,10 +392,12 @@ class Connection(asyncio.Protocol):
             self._write_frame(PONG, b"")
 
     def _send_ping(self) -> None:
+        is_idle = self.may_pause_pings and self._idle_intervals >= IDLE_INTERVAL_COUNT
+        # A pause and a round trip of over one interval would add up to a stall.
+        may_pause = is_idle and not self._unanswered_ping_count
         self._unanswered_ping_count += 1
         self._has_reported_stall = self.is_stalled
-        is_idle = self.may_pause_pings and self._idle_intervals >= IDLE_INTERVAL_COUNT
-        payload = _PAUSE_PING_PAYLOAD if is_idle else _PING_PAYLOAD
+        payload = _PAUSE_PING_PAYLOAD if may_pause else _PING_PAYLOAD
         payload = _STALLED_PING_PAYLOAD if self.is_stalled else payload
         self._write_frame(PING, payload, self._flow.create_report())
 

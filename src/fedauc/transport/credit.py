@@ -82,11 +82,23 @@ class CreditFlow:
         # Members connect site by site. In that order, a broadcast would end with the farthest site.
         position = connection_id % 1024 / 1024 if self._account else 1.0
         self._position = URGENT_QUEUE_SHARE + (1 - URGENT_QUEUE_SHARE) * position
-        self._outbound = Transfer(self._count_sendable_bytes, self._send_bytes)
+        member_id = self._account.member_id if self._account else None
+        self.longest_message_bytes = 0  # Of those that were sent.
+        self._outbound = Transfer(
+            self._count_sendable_bytes,
+            self._send_bytes,
+            lambda: 2 * max(self.longest_message_bytes, UNMETERED_BYTES),
+            member_id=member_id,
+        )
 
         self._credit_bytes = 0 if link else UNLIMITED_BYTES
         self._received_bytes = self._advance_bytes = self._message_bytes = 0
-        self._inbound = Transfer(self._count_grantable_bytes, self._grant_bytes)
+        self._inbound = Transfer(
+            self._count_grantable_bytes,
+            self._grant_bytes,
+            lambda: link.long_messages.usual_bytes if link else UNLIMITED_BYTES,
+            member_id=member_id,
+        )
         self._base_transit_seconds = math.inf
         self._delay_seconds = self._arrival_time = 0.0
         self._inbound_route, self._outbound_route = RouteDelay(), RouteDelay()
@@ -109,6 +121,7 @@ class CreditFlow:
 
     def send_message(self, message: bytes, is_urgent: bool = False) -> None:
         self._outbound.position = 0.0 if is_urgent else self._position
+        self.longest_message_bytes = max(self.longest_message_bytes, len(message))
         if len(message) > UNMETERED_BYTES:
             self._demand_bytes += len(message)
         elif not (self._messages or self._is_member_link_slow()):

@@ -29,7 +29,7 @@ class MessageLengths(ctypes.Structure):
 class LongMessages:
     def __init__(self, lengths: MessageLengths) -> None:
         self._lengths = lengths.byte_counts
-        self._usual_bytes = INITIAL_WINDOW_BYTES
+        self.usual_bytes = INITIAL_WINDOW_BYTES
         self._excess_bytes: dict[Close, int] = {}  # Oldest first.
         self._total_bytes = 0
 
@@ -39,10 +39,10 @@ class LongMessages:
 
     def record_length(self, close: Close, byte_count: int) -> None:
         """The connection that `close` ends holds `byte_count` bytes. It records 0 as it closes."""
-        if byte_count <= self._usual_bytes:
+        if byte_count <= self.usual_bytes:
             self._total_bytes -= self._excess_bytes.pop(close, 0)
             return
-        excess_bytes = byte_count - self._usual_bytes
+        excess_bytes = byte_count - self.usual_bytes
         self._total_bytes += excess_bytes - self._excess_bytes.get(close, 0)
         self._excess_bytes[close] = excess_bytes
         if self._total_bytes > MAX_EXCESS_BYTES:
@@ -50,14 +50,14 @@ class LongMessages:
             self.expect_length(lengths[int(MAX_HOSTILE_SHARE * len(lengths))])
         while self._total_bytes > MAX_EXCESS_BYTES:
             next(iter(self._excess_bytes))(
-                f"too many members have an unfinished message of over {self._usual_bytes} bytes"
+                f"too many members have an unfinished message of over {self.usual_bytes} bytes"
             )
 
     def expect_length(self, byte_count: int) -> None:
         """Honest members send messages of about `byte_count` bytes."""
         usual_bytes = 2 * byte_count
-        if (gained_bytes := usual_bytes - self._usual_bytes) > 0:
-            self._usual_bytes = usual_bytes
+        if (gained_bytes := usual_bytes - self.usual_bytes) > 0:
+            self.usual_bytes = usual_bytes
             self._excess_bytes = {
                 close: byte_count - gained_bytes
                 for close, byte_count in self._excess_bytes.items()
