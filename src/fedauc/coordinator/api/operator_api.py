@@ -358,17 +358,20 @@ class OperatorApi:
             },
         )
 
-    def _list_jobs(self, request: api.ListJobs) -> list[api.Job]:
+    def _list_jobs(self, request: api.ListJobs) -> list[api.Job] | list[msgspec.Raw]:
         state, name = self._state, request.model_name
         if request.request_id is not None:
-            jobs = state.list_jobs(name) if name in (None, *state.models) else []
+            models = (model for key, model in state.models.items() if name in (None, key))
+            jobs = [job for model in models for job in model.find_jobs(request.request_id)]
+            jobs.sort(key=lambda job: job.job_id)
             return list(filter(None, [find_request_owner(request.request_id, jobs)]))
         if request.after_job_id is None:
             return state.list_jobs(name)
         names = state.models if name is None else [state.get_model(name).name]
         job_ids = range(max(request.after_job_id, 0) + 1, state.next_job_id)
+        # Python keeps the memory of its objects' peak, so the page holds only encodings.
         return take_page(
-            state.get_job(job_id)
+            msgspec.Raw(msgspec.msgpack.encode(state.get_job(job_id)))
             for job_id in job_ids
             if state.job_model_names[job_id - 1] in names
         )

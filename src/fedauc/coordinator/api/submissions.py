@@ -122,7 +122,8 @@ class Submissions:
     async def _commit_staged_job(
         self, request: api.SubmitStagedJob, model: ModelState, operator: Identity
     ) -> api.Submission:
-        if job := find_attempted_job(request.request_id, request.attempt_id, model.list_jobs()):
+        jobs = model.find_jobs(request.request_id)
+        if job := find_attempted_job(request.request_id, request.attempt_id, jobs):
             return api.Submission(job)
         staged_jobs = self._get_staged_jobs(model.name)
         staged = staged_jobs.find_request(request.attempt_id, model, operator)
@@ -137,7 +138,7 @@ class Submissions:
         state = self._state
         while True:
             self._leader_log.check_read_index(request)
-            if job := find_submitted_job(request, model.list_jobs()):
+            if job := find_submitted_job(request, model.find_jobs(request.request_id)):
                 return api.Submission(job)
             if model.promoted_version != (request.baseline.version if request.baseline else 0):
                 raise SubmissionError(
@@ -167,7 +168,7 @@ class Submissions:
 
     async def submit_evaluation(self, request: api.SubmitEvaluation, operator: Identity) -> api.Job:
         model = self._coordinator.get_model(request.model_name)
-        for job in model.state.list_jobs():
+        for job in model.state.find_jobs(request.attempt_id):
             if job.attempt_id == request.attempt_id:
                 return job
         require_members(model.state)

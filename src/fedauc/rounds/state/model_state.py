@@ -152,6 +152,12 @@ class ModelState(msgspec.Struct):
     def list_jobs(self) -> list[Job]:
         return [*self.jobs, *self.queue.values(), *self.unstarted_jobs]
 
+    def find_jobs(self, key: str) -> list[Job]:
+        """Return the jobs whose request ID or attempt ID is `key`."""
+        started, unstarted = self.jobs.search_items(key), self.unstarted_jobs.search_items(key)
+        jobs = chain(started, self.queue.values(), unstarted)
+        return [job for job in jobs if key in (job.request_id, job.attempt_id)]
+
     def find_version_mark(self, job: Job, version: int) -> tuple[int, int]:
         """Return a version up to `version` and its log index, or else those of the job's start."""
         count = bisect_right(self.version_marks, version, key=lambda mark: mark[0])

@@ -115,6 +115,12 @@ class SpilledList(Sequence[Item]):
                 self._spilled_count += 1
                 del self._recent_items[0]
 
+    def search_items(self, text: str) -> list[Item]:
+        """Return all items that contain `text`, and some others. The rest is not decoded."""
+        pattern = text.encode()
+        matches = (data for data in self._read_spilled_items() if pattern in data)
+        return [*map(self._decode, matches), *self._recent_items]
+
     def encode_items(self) -> list[bytes]:
         """The `enc_hook` of MessagePack."""
         return [*self._read_spilled_items(), *map(msgspec.msgpack.encode, self._recent_items)]
