@@ -37,7 +37,7 @@ def draw_releases(seed, new_shares, names=("v7", "v8", "v9-ios", "v9-web")):
 
 @pytest.mark.parametrize("split", SPLITS)
 @pytest.mark.parametrize("names", [("v7", "v8", "v9-ios", "v9-web"), (7.1, 8.2, 9.1, 9.2)])
-@pytest.mark.parametrize("new_shares", [[1], [0.5], [0.1, 0.4, 0.5, 0.45, 0.9]])
+@pytest.mark.parametrize("new_shares", [[1], [0.5], [0.1, 0.4, 0.5, 0.45, 0.9], [0.8] * 8, [1] * 9])
 def test_values_of_the_newest_days_are_found(tmp_path, split, names, new_shares):
     values, is_new = draw_releases(len(new_shares), new_shares, names)
     holdout, (finding,), order = list_findings(tmp_path, values, **SPLITS[split])
@@ -45,6 +45,14 @@ def test_values_of_the_newest_days_are_found(tmp_path, split, names, new_shares)
     block = holdout.features[:, : holdout.spec.features[0].width]
     is_listed = np.isin(compute_row_hashes(block), np.uint64(finding.value_hashes))
     assert (is_listed == is_new[order]).all()
+
+
+def test_newest_release_is_measured_without_the_one_before_it(tmp_path):
+    values = np.where(DAYS < 6, "v7", "v8")
+    values[(DAYS >= 6) & (np.arange(len(DAYS)) % 2 == 0)] = "v7"
+    values[(DAYS == DAY_COUNT - 1) & (values == "v7")] = "v9"
+    _, (finding,), _ = list_findings(tmp_path, values)
+    assert len(finding.value_hashes) == 1
 
 
 @pytest.mark.parametrize("split", SPLITS)
@@ -86,6 +94,19 @@ def test_column_of_an_incomplete_days_hours_is_not_recent(tmp_path, split, new_d
         table = set_column(table, name, np.where(has_value, table["x0"], np.nan))
     holdout = read_table(tmp_path, table.filter(hours < 9 * 24 + 7), **SPLITS[split])
     assert [item.column for item in list_recent_findings(holdout, None)] == ["new"]
+
+
+@pytest.mark.parametrize("day_count", [8, 9, 12, 30])
+@pytest.mark.parametrize(("start_hour", "end_hour"), [(7, 7), (13, 4), (20, 11)])
+def test_window_between_two_incomplete_days_has_no_recent_values(
+    tmp_path, day_count, start_hour, end_hour
+):
+    table = create_window(0, day_count, 15_000 // day_count)
+    hours = (table["event_time"].to_numpy() - FIRST_DAY) // np.timedelta64(1, "h")
+    table = set_column(table, "hour", hours % 24)
+    table = set_column(table, "is_weekend", (hours // 24 + start_hour) % 7 >= 5)
+    table = table.filter((hours >= start_hour) & (hours < (day_count - 1) * 24 + end_hour))
+    assert not list_recent_findings(read_table(tmp_path, table), None)
 
 
 @pytest.mark.parametrize("future_row_count", [1, 100])

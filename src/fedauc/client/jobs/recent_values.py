@@ -27,11 +27,12 @@ from fedauc.data.splitting.split_rules import find_row_days
 from fedauc.protocol.data_report import MAX_VALUE_HASH_COUNT, DataFinding
 from fedauc.rounds.policy.model_comparison import NEW_CATEGORY, RECENT_COLUMN, RECENT_VALUE
 from fedauc.training.contract.imputation import list_optional_inputs
+from fedauc.training.holdout.optional_columns import MAX_PARTIAL_SHARE
 
 SAMPLE_ROW_COUNT, MIN_NEWEST_ROW_COUNT = 16_384, 256  # Legitimate rows.
 MIN_VALUE_SHARE = 1 / MAX_VALUE_HASH_COUNT  # About one day of a quarter.
 MIN_VALUE_ROW_COUNT = 10  # Of the newest rows. Smaller counts reach `MIN_SHARE_FACTOR` by chance.
-MIN_SHARE_FACTOR = 2.0  # Between a recent value's shares of the newest rows and of all.
+MIN_SHARE_FACTOR = 2.0  # Between a recent value's shares of the newest rows and of older ones.
 MIN_PRESENCE_FACTOR = 1 / (1 - MIN_SHARE_INCREASE)  # The least that such an increase implies.
 MIN_DAY_COUNT = 8  # In fewer days, a weekday looks like a new value.
 MAX_DAY_COUNT = 400  # Of the central 90% of the rows. The dates of accounts or cards span more.
@@ -122,14 +123,19 @@ def _check_newest_values(column: str, block: FloatArray, days: Days) -> Iterator
     if newest_shares.sum() < MIN_SHARE_INCREASE:
         return
     matches = compute_row_hashes(block) == values[:, None]
-    is_recent = _compute_daily_shares(matches, days) >= MIN_SHARE_FACTOR * matches.mean(axis=1)
-    has_value = matches[is_recent].any(axis=0)
-    share, newest_share = has_value.mean(), newest_shares[is_recent].sum()
-    if newest_share >= share + MIN_SHARE_INCREASE and not _is_periodic(
-        has_value, days, newest_share
-    ):
-        text = f"{newest_share:.0%} of the newest rows have values that {share:.0%} of all have"
-        yield _create_value_finding(RECENT_VALUE, column, text, values[is_recent])
+    daily_shares = _compute_daily_shares(matches, days)
+    has_risen = daily_shares >= MIN_PRESENCE_FACTOR * matches.mean(axis=1)
+    # Only the oldest rows show the rise of a value that over half of the days have. They come last,
+    # so that such a value does not dilute the measurement of a newer one.
+    for older in matches, matches[:, days <= np.quantile(days, 1 - MAX_PARTIAL_SHARE)]:
+        is_recent = has_risen & (daily_shares >= MIN_SHARE_FACTOR * older.mean(axis=1))
+        has_value = matches[is_recent].any(axis=0)
+        share, newest_share = has_value.mean(), newest_shares[is_recent].sum()
+        if newest_share >= share + MIN_SHARE_INCREASE and not _is_periodic(
+            has_value, days, newest_share
+        ):
+            text = f"{newest_share:.0%} of the newest rows have values that {share:.0%} of all have"
+            yield _create_value_finding(RECENT_VALUE, column, text, values[is_recent])
 
 
 def _compute_daily_shares(matches: Mask, days: Days) -> NDArray[np.float64]:
