@@ -4,9 +4,13 @@ from statistics import NormalDist
 
 import numpy as np
 import pytest
+import torch
 
+from fedauc.algorithms.allowed_modules import restrict_modules
+from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.pool import Segment, decode_segment
 from fedauc.rounds.state.member_evidence import estimate_member_auc
+from tests.rounds import promotions
 from tests.rounds.false_scores import encode_entries, falsify_histogram
 from tests.rounds.harness import System
 from tests.rounds.promotions import start_job
@@ -114,3 +118,32 @@ def replace_fraud_scores(member):
         return update
 
     member.compute_update = compute_changed_update
+
+
+# The noise of shared scores must not look like a difference between the members and the table.
+
+
+class BoundedNetwork(torch.nn.Linear):
+    """Its scores vary less than the noise of a shared score."""
+
+    def __init__(self, input_width):
+        super().__init__(input_width, 1)
+        torch.nn.init.ones_(self.weight)
+        torch.nn.init.constant_(self.bias, -1)
+
+    def forward(self, rows):
+        return super().forward(rows).sigmoid() / 2
+
+
+@pytest.mark.parametrize("has_wrong_ranks", [False, True])
+def test_module_with_bounded_scores_is_promoted_if_the_members_agree(monkeypatch, has_wrong_ranks):
+    settings = ModelSettings(module=f"{__name__}:BoundedNetwork")
+    monkeypatch.setattr(promotions, "ModelSettings", lambda **_: settings)
+    with restrict_modules([settings.module]):
+        system = System([(2000, 2000)] * 4)
+        start_job(system, rounds=4, learning_rate=1e-9)
+        for member in system.members * has_wrong_ranks:
+            replace_fraud_scores(member)
+        promotion = promotions.finish_with_promotion(system, range(4))
+    assert ("on the members' rows" in promotion.reason) == has_wrong_ranks
+    assert promotion.is_promoted != has_wrong_ranks

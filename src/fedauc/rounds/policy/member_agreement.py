@@ -6,6 +6,7 @@ from statistics import NormalDist
 
 import numpy as np
 
+from fedauc.algorithms.metrics import Metrics
 from fedauc.masking.plan import MIN_GROUP_ROWS
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.policy.model_comparison import MAX_AUC_LOSS
@@ -13,8 +14,11 @@ from fedauc.rounds.policy.scored_version import list_scored_versions
 from fedauc.rounds.state.member_evidence import compute_kept_share, estimate_member_auc
 from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import JobStarted, VersionCommitted
+from fedauc.training.member.shared_scores import SCORE_NOISE_DEVIATION
 
 MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the members' rows.
+# Of the separation that the shared scores' noise leaves, which is small if they are probabilities.
+MIN_NOISY_SEPARATION_SHARE = 0.75
 # A job's first rounds can have more input noise and dropout, which lower the members' AUC.
 NOISY_ROUND_COUNT = 2
 MIN_KEPT_WEIGHT_SHARE = 0.75  # Of the fraud class after screening, to confirm a gain.
@@ -33,8 +37,8 @@ def check_member_auc(
     scored = versions[0]
     estimate = estimate_member_auc(scored.snapshot.pool_entries)
     if estimate and (parent := _measure_parent(scored, job, reader)):
-        auc, separation = parent
-        if _bound_separation(*estimate, 1) < MIN_SEPARATION_SHARE * separation:
+        auc, min_separation = parent
+        if _bound_separation(*estimate, 1) < min_separation:
             yield (
                 f"held-out table: version {scored.version - 1} has AUC {auc:.3f} on it, but "
                 f"{estimate[0]:.3f} on the members' rows"
@@ -44,12 +48,27 @@ def check_member_auc(
 def _measure_parent(
     record: VersionCommitted, job: JobStarted, reader: RecordReader
 ) -> tuple[float, float] | None:
-    """Return the held-out AUC and least separation of the previous round, if that is positive."""
+    """Return the previous round's held-out AUC, and the separation that members must reach."""
     if record.version - 1 == job.plan.start_version:
         return None
     metrics = reader.read_version(record.version - 1)[0].metrics
     separation = _bound_separation(metrics.auc, sum(metrics.positive_histogram), -1)
-    return (metrics.auc, separation) if separation > 0 else None
+    if separation <= 0:
+        return None
+    kept_share = np.clip(1 - _estimate_noise_loss(metrics) / (metrics.auc - 0.5), 0, 1)
+    noisy_auc = 0.5 + kept_share * (NormalDist().cdf(separation) - 0.5)
+    noisy_limit = MIN_NOISY_SEPARATION_SHARE * NormalDist().inv_cdf(noisy_auc)
+    return metrics.auc, min(MIN_SEPARATION_SHARE * separation, noisy_limit)
+
+
+def _estimate_noise_loss(metrics: Metrics) -> float:
+    """Return the AUC that the held-out scores would lose if both classes had the members' noise."""
+    pair_counts = np.convolve(metrics.positive_histogram, metrics.negative_histogram[::-1])
+    bin_count, (low, high) = len(metrics.positive_histogram), metrics.score_range
+    differences = np.arange(1 - bin_count, bin_count) * (high - low) / bin_count
+    noise = NormalDist(0, math.sqrt(2) * SCORE_NOISE_DEVIATION)
+    losses = np.heaviside(differences, 0.5) - np.array(list(map(noise.cdf, differences)))
+    return float(np.average(losses, weights=pair_counts))
 
 
 def check_recorded_aucs(
