@@ -31,6 +31,25 @@ class FloorNetwork(torch.nn.Linear):
         return super().forward(rows) // 0.05
 
 
+class KeywordNetwork(torch.nn.Sequential):
+    def __init__(self, input_width):
+        super().__init__(*create_relu_network(input_width))
+
+    def forward(self, rows):
+        return self[2](input=self[1](self[0](input=rows)))
+
+
+def test_dropout_applies_to_a_layer_that_is_called_with_a_keyword():
+    rows, scores = np.random.default_rng(0).standard_normal((50, 3), np.float32), []
+    factors = np.resize(np.float32([0, 2]), (50, 5))
+    for name in "create_relu_network", "KeywordNetwork":
+        model = create_model(ModelSettings(module=f"{__name__}:{name}"), 3)
+        weights = model.initialize_weights(0)
+        scores.append(model.compute_jacobian(weights, rows, lambda *shape: factors).scores)
+    np.testing.assert_array_equal(*scores)
+    assert not np.allclose(scores[1], model.compute_scores(weights, rows))
+
+
 def test_operation_without_a_derivative_raises_a_model_error():
     model = create_model(ModelSettings(module=f"{__name__}:FloorNetwork"), 3)
     with pytest.raises(ModelError, match=r"gradient of model\.module.*rounding_mode"):

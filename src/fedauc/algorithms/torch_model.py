@@ -196,7 +196,8 @@ class TorchModel(Model):
         def compute_output(vector: torch.Tensor) -> torch.Tensor:
             with ExitStack() as stack:
                 if hook and len(self._linear_layers) > 1:
-                    stack.enter_context(self._linear_layers[-1].register_forward_pre_hook(hook))
+                    layer = self._linear_layers[-1]
+                    stack.enter_context(layer.register_forward_pre_hook(hook, with_kwargs=True))
                 return self._call_module(vector, rows)
 
         return _ModuleJacobian(compute_output, weights, self.matrix_shapes)
@@ -315,7 +316,8 @@ class _ModuleJacobian(Jacobian):
 
 
 def _apply_dropout(
-    get_dropout: Dropout, module: torch.nn.Module, inputs: tuple[torch.Tensor, ...]
-) -> torch.Tensor:
-    factors = get_dropout(len(inputs[0]), inputs[0][0].numel())
-    return inputs[0] * torch.from_numpy(factors).view(inputs[0].shape)
+    get_dropout: Dropout, module: torch.nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]
+) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    inputs = args[0] if args else kwargs.pop("input")
+    factors = get_dropout(len(inputs), inputs[0].numel())
+    return (inputs * torch.from_numpy(factors).view(inputs.shape), *args[1:]), kwargs
