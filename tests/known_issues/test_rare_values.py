@@ -1,6 +1,7 @@
-"""What hashed buckets keep less well than the digests of fedauc 0.4."""
+"""The values that a hash of their text does not keep apart, or that lose a weight."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from fedauc.api import predict_table
@@ -47,3 +48,15 @@ def test_warm_start_keeps_all_scores_of_a_newly_public_column(tmp_path):
 def test_warm_start_keeps_all_scores_of_a_column_that_is_no_longer_public(tmp_path):
     parent = create_basis_model(LISTED_SPEC)
     assert_equal_scores(start_warm(tmp_path, parent, TABLE), parent)
+
+
+@expect_failure("`120` and `201` have one hash, which stored models and release 0.5.0 depend on")
+@pytest.mark.parametrize(
+    ("categories", "cell", "equivalent_cell"),
+    [(("120", "201"), "0201", "201"), (("120", "300"), "201", "202")],
+    ids=["another spelling", "an unlisted code"],
+)
+def test_code_is_not_scored_as_one_with_rotated_digits(categories, cell, equivalent_cell):
+    model = create_basis_model(FeatureSpec((CategoricalFeature("code", categories),)))
+    scores = predict_table(model, pa.table({"code": [cell, equivalent_cell]}))
+    assert scores[0] == pytest.approx(scores[1])

@@ -4,6 +4,7 @@ The leader imports this module, so it must not import PyArrow.
 """
 
 from collections.abc import Sequence
+from functools import cached_property
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -47,13 +48,13 @@ class SegmentMatcher:
                 return _compute_number_key(float(BOOLEAN_DIGITS.get(key, key)))
             except ValueError:
                 return MISSING_CATEGORY if key in MISSING_SPELLINGS else key
-        if isinstance(listed := self._matcher.find_value(text), str):
-            return listed if self._feature else self._matcher.hash_text(listed)
+        if (listed := self._find_listed_text(text)) is not None:
+            return listed if self._feature else self._matcher.compute_hashed_key(listed)
         has_no_categories = not (self._feature or self._matcher.values)
         if has_no_categories and "." in compute_key(expand_java_code(text)):
             return fold_text(text)  # As in `merge_spellings`, version 1.10 is not 1.1.
         is_missing = self._feature and fold_text(text) in MISSING_SPELLINGS
-        return MISSING_CATEGORY if is_missing else self._matcher.hash_text(text)
+        return MISSING_CATEGORY if is_missing else self._matcher.compute_hashed_key(text)
 
     def read_keys(self, batch: "Batch") -> tuple[list[str], list[SegmentKey], NDArray[np.int32]]:
         """Return the texts of the column, their keys, and each row's index into both."""
@@ -63,6 +64,22 @@ class SegmentMatcher:
         numbers = np.full(len(texts), np.nan)
         numbers[indexes] = batch.read_numbers(self._column)  # With the file's decimal mark.
         return texts, list(map(_compute_number_key, numbers.tolist())), indexes
+
+    def _find_listed_text(self, text: str) -> str | None:
+        """Unlike the model, do not match another value that merely has the same hash."""
+        matcher = self._matcher
+        if not isinstance(listed := matcher.find_value(text), str):
+            return None
+        key = matcher.compute_hashed_key(text)
+        has_equal_hash = matcher.hash_text(text) == matcher.hash_text(listed)
+        if has_equal_hash and key != matcher.compute_hashed_key(listed):
+            return self._listed_texts.get(key)
+        return listed
+
+    @cached_property
+    def _listed_texts(self) -> dict[str, str]:
+        texts = reversed(self._matcher.indexes_by_text)
+        return {self._matcher.compute_hashed_key(text): text for text in texts}
 
 
 def _compute_number_key(number: float) -> SegmentKey:

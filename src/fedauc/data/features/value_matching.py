@@ -72,6 +72,10 @@ class ValueMatcher:
     def hash_text(self, text: str) -> int:
         return _hash_text(text, self.rules)
 
+    def compute_hashed_key(self, text: str) -> str:
+        """Different keys can have one hash: `120` and `201` always do."""
+        return _compute_hashed_key(text, self.rules)
+
     def parse_code(self, text: str) -> float:
         """Return the integer that `text` spells, or NaN."""
         return parse_code(_compute_hashed_key(text, self.rules._replace(form="NFC")))
