@@ -174,3 +174,20 @@ def test_days_on_which_both_classes_shift_are_used(tmp_path, seed):
         for day in range(21)
     }
     assert bank.count_excluded_rows(tables) == 0
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("shift", [0.0, 0.05, 0.1])
+def test_dated_days_of_reviewed_alerts_are_used_if_their_classes_are_alike(tmp_path, shift, seed):
+    """About half of the alerts are confirmed, so many days have mostly fraud rows."""
+
+    def create_alerts(columns):
+        fraud_share = bank.generator.uniform(0.35, 0.6)
+        labels = bank.generator.random(len(columns["label"])) < fraud_share
+        values = {name: bank.generator.normal(10 + shift * labels) for name in columns}
+        return values | {"label": labels}
+
+    bank = WindowBank(tmp_path, seed, day_count=0)
+    bank.fit_spec(create_alerts)
+    tables = {f"day-{day}": bank.draw_table(create_alerts, 340, 0) for day in range(30)}
+    assert bank.count_excluded_rows(tables) == 0

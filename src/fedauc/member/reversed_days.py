@@ -34,6 +34,7 @@ MIN_JUMP_FACTOR = 3.0  # Between a column's change to a negated day, and its usu
 MAX_FRAUD_POSITION, MIN_LEGITIMATE_POSITION = 0.25, 0.5
 MIN_OFFSET_FRAUD_COUNT, MIN_OFFSET_FILE_COUNT = 50, 6  # Fewer give uncertain positions.
 MIN_DEVIATIONS = 6.0  # Median absolute ones, or four standard deviations.
+MIN_INVERSION_DEVIATIONS = 4.0  # Fewer suffice, because both classes must have moved.
 MIN_USUAL_POSITION = 0.8  # Of the median file. Sampling error alone can give 0.5.
 MAX_OFFSET_SEPARATION = 0.5  # Between a file's two positions. A weekend can lower both.
 MAX_OFFSET_RATE_FACTOR = 1.5  # An attack adds fraud rows to the usual ones, but an offset does not.
@@ -105,13 +106,12 @@ def check_inverted_labels(entries: Sequence[CacheEntry]) -> Iterator[PartitionFi
         for item in entries
         if (counts := item.partition.row_counts)[0] >= max(MIN_EXCESS_FRAUD_COUNT, counts[1])
     ]
-    if not (candidates and others):
+    if not candidates or len(others) < MIN_OTHER_DAY_COUNT:
         return
-    suspects = [
-        item
-        for item, positions in zip(candidates, _locate_classes(candidates, others), strict=True)
-        if positions[0] < MAX_FRAUD_POSITION and positions[1] > MIN_LEGITIMATE_POSITION
-    ]
+    positions, legitimate_positions = _locate_classes(candidates, others).T
+    is_suspect = (positions < MAX_FRAUD_POSITION) & (legitimate_positions > MIN_LEGITIMATE_POSITION)
+    suspects = list(compress(candidates, is_suspect))
+    outliers = compress(candidates, is_suspect & (positions < _compute_outlier_limit(others)))
     # Only these are compared with undated files. Equal classes have positions by sampling error.
     confirmed = {
         item.partition
@@ -119,7 +119,7 @@ def check_inverted_labels(entries: Sequence[CacheEntry]) -> Iterator[PartitionFi
         if _has_legitimate_values(item, others) and not _has_legitimate_values(item, [item])
     }
     partitions = [entry.partition for entry in entries]
-    found = select_whole_days({item.partition for item in suspects}, partitions)
+    found = select_whole_days({item.partition for item in outliers}, partitions)
     found += select_whole_days(confirmed, partitions, includes_undated=True)
     if found := list(dict.fromkeys(found)):
         text = "a day's labels are inverted: each class resembles the other class of the other days"
@@ -135,11 +135,7 @@ def check_offset_labels(entries: Sequence[CacheEntry]) -> Iterator[PartitionFind
     ]
     if len(files) < MIN_OFFSET_FILE_COUNT:
         return
-    # A file's own sampling error would make its classes look separate.
-    class_positions, halves = np.empty((len(files), 2)), (files[::2], files[1::2])
-    for index in 0, 1:
-        class_positions[index::2] = _locate_classes(halves[index], halves[1 - index])
-    positions, legitimate_positions = class_positions.T
+    positions, legitimate_positions = _locate_across_halves(files).T
     median = np.median(positions)
     limit = min(MAX_FRAUD_POSITION, median - MIN_DEVIATIONS * np.median(abs(positions - median)))
     if not limit > 0 or median < MIN_USUAL_POSITION:
@@ -155,6 +151,26 @@ def check_offset_labels(entries: Sequence[CacheEntry]) -> Iterator[PartitionFind
     if found := select_whole_days(suspects, [entry.partition for entry in entries]):
         text = "a day's labels belong to other rows: unlike on other days, its classes are alike"
         yield PartitionFinding(DataFinding(kind="label_offset", text=text, is_fault=True), found)
+
+
+def _compute_outlier_limit(entries: Sequence[CacheEntry]) -> float:
+    """Return the position below which a large sample differs from the fraud rows of `entries`.
+
+    If their classes are alike, positions are sampling error, which the legitimate rows measure.
+    """
+    positions = _locate_across_halves(entries)
+    fraud, legitimate = (item[np.isfinite(item)] for item in positions.T)
+    if not (len(fraud) and len(legitimate)):
+        return -np.inf
+    return float(np.median(fraud) - MIN_INVERSION_DEVIATIONS * np.median(abs(legitimate)))
+
+
+def _locate_across_halves(entries: Sequence[CacheEntry]) -> Values:
+    """A file's own sampling error would make its classes look separate."""
+    positions, halves = np.empty((len(entries), 2), np.float32), (entries[::2], entries[1::2])
+    for index in 0, 1:
+        positions[index::2] = _locate_classes(halves[index], halves[1 - index])
+    return positions
 
 
 def _locate_classes(entries: Sequence[CacheEntry], others: Sequence[CacheEntry]) -> Values:
