@@ -82,6 +82,26 @@ def test_copy_outside_the_source_changes_no_checksum(s3_url, status):
     assert checksums == [f"{DIGEST}-2"]
 
 
+@pytest.mark.parametrize("case", ["outside", "forbidden", "inside"])
+def test_equal_objects_at_the_start_of_a_listing_hide_no_constant_etag(s3_url, case):
+    """Marker objects, or the files of days without a case, can precede the other objects."""
+    prefix = f"equal-{case}/table"
+    copies = ParquetDirectory(s3_url.format(prefix=prefix + "/_ready" * (case != "inside")))
+    for day in range(9):
+        copies.write_day(day, pa.table({"id": [0], "label": [1]}))
+    directory = ParquetDirectory(s3_url.format(prefix=prefix))
+    for day in 90, 91:
+        directory.write_day(day, pa.table({"id": range(day), "label": [1] * day}))
+    with directory.run_proxy() as proxy:
+        proxy.change_headers = lambda headers: headers | {"etag": f'"{DIGEST}"'}
+        proxy.refuse_request = lambda request: (
+            (403, "AccessDenied") if case == "forbidden" and "/_ready/" in request.target else None
+        )
+        checksums = compute_checksums(directory)
+    assert len(set(checksums)) == 2 + (case == "inside")
+    assert not any("/_ready/" in exchange.target for exchange in proxy.exchanges)
+
+
 def test_prefix_with_reserved_characters_is_listed(s3_url):
     directory = write_days(ParquetDirectory(s3_url.format(prefix="listing/a b+c&d=é%20~")), 2)
     assert len(scan_source(directory.source).files) == 2

@@ -155,6 +155,9 @@ class Store(ABC):
     def fetch_file(self, path: Path) -> AbstractContextManager[Path]:
         """Yield a local path with the content of `path`."""
 
+    def register_source(self, files: Sequence[SourceFile]) -> None:  # noqa: B027
+        """Called with the files that a source has selected from this store's listing."""
+
     def resolve_links(self, path: Path) -> Path:
         return path
 

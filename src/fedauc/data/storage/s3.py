@@ -9,7 +9,7 @@ import hashlib
 import io
 import re
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache, partial
@@ -155,9 +155,20 @@ class S3Store(Store):
             reason = "a request to the store failed"
             raise StorageError(reason, f"s3://{self.bucket}", detail=detail) from None
 
+    def register_source(self, files: Sequence[SourceFile]) -> None:
+        """Sample the source's own objects, and first those of different sizes, which are no copies.
+
+        A source of one object keeps the listing's first objects as its sample.
+        """
+        items = [file for file in files if isinstance(file, S3Object)]
+        if len(items) > 1:
+            by_size = {item.revision[1]: item for item in items}
+            keys = dict.fromkeys(item.key for item in [*by_size.values(), *items])
+            self._sampled_keys[:] = list(keys)[:_SAMPLED_ETAG_COUNT]
+
     @cached_property
     def constant_etag(self) -> str | None:
-        """The ETag that all of this listing's first objects have, although their contents differ.
+        """The ETag that all sampled objects have, although their contents differ.
 
         The sample skips unreadable objects, because they may be outside the source.
         """

@@ -14,7 +14,7 @@ from typing import Literal, NamedTuple
 import pyarrow as pa
 
 from fedauc.data.errors import DataError
-from fedauc.data.storage.base import SourceFile, Tree
+from fedauc.data.storage.base import SourceFile, Store, Tree
 from fedauc.data.storage.delta import LOG_DIRECTORY, select_delta_files
 from fedauc.data.storage.local import LocalFile
 from fedauc.data.storage.locations import parse_location
@@ -63,6 +63,12 @@ def list_source_files(source: str | Path) -> SourceFiles:
 def scan_source(source: str | Path) -> SourceFiles:
     """Raise `StorageError` if the store fails."""
     store, path = parse_location(source)
+    source_files = _select_files(store, path)
+    store.register_source(source_files.files)
+    return source_files
+
+
+def _select_files(store: Store, path: Path) -> SourceFiles:
     root = Path(*takewhile(lambda part: glob.escape(part) == part, path.parts))
     if root != path and store.has_entry(path):
         root = path
