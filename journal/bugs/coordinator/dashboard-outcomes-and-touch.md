@@ -9,4 +9,4 @@
   A chart keeps a touched point. A table with more rows has a shadow, and that of the models never scrolls. Orange text
   is darker, the tab's title names the job, and the stale banner has its own sentence.
 - **Cost:** None.
-- **Test:** `tests/coordinator/dashboard/test_browser.py`. The shadow and the color were checked only in screenshots.
+- **Test:** `tests/coordinator/dashboard/test_browser.py`. The shadow was checked only in screenshots.

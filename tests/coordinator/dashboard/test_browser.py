@@ -1,3 +1,5 @@
+import numpy as np
+import pytest
 from msgspec.structs import replace
 from playwright.async_api import expect
 
@@ -365,3 +367,25 @@ async def test_tap_selects_a_point(tmp_path):
     async with open_page(path.as_uri(), has_touch=True) as page:
         await page.locator("#auc svg").first.tap(position={"x": 2, "y": 80})
         await expect(page.locator("#auc .legend")).to_contain_text("at version 1")
+
+
+@pytest.mark.parametrize("color_scheme", ["light", "dark"])
+@run_in_loop
+async def test_banner_titles_have_the_contrast_of_wcag_aa(tmp_path, color_scheme):
+    read_colors = """color => {
+        const style = getComputedStyle(document.body.appendChild(createAlert(color, "title")));
+        const context = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
+        return [style.color, style.backgroundColor].map((value) => {
+            context.fillStyle = value;
+            context.fillRect(0, 0, 1, 1);
+            return [...context.getImageData(0, 0, 1, 1).data.slice(0, 3)];
+        });
+    }"""
+    job, path = create_job(1), tmp_path / "report.html"
+    write_report_page(path, JobStatus(job), [], [], create_report(job))
+    async with open_page(path.as_uri(), color_scheme=color_scheme) as page:
+        for color in "orange", "red", "green", "blue":
+            values = np.array(await page.evaluate(read_colors, color)) / 255
+            linear = np.where(values <= 0.04045, values / 12.92, ((values + 0.055) / 1.055) ** 2.4)
+            darker, lighter = sorted(linear @ [0.2126, 0.7152, 0.0722] + 0.05)
+            assert lighter / darker >= 4.5, color
