@@ -20,14 +20,14 @@ GENERATION_FIELDS = "number", "digest", "replica_ids", "archive_url"
 
 
 def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False) -> None:
-    """Show the replicas, the models and the newest job. Exits with 1 if no replica leads."""
+    """Show the replicas, models, and newest and running jobs. Exits with 1 if no replica leads."""
     from fedauc.cli.job_list import print_model_list
     from fedauc.cli.progress import describe_job, describe_two_replica_screening
     from fedauc.client.operator.cluster import Cluster
     from fedauc.protocol.operator_errors import UnavailableError
 
     job_status = newest = job_error = None
-    models = []
+    models, running_jobs = [], []
     with Cluster(operator, JOB_TIMEOUT_SECONDS) as cluster:
         replicas, generation = cluster.get_replica_statuses(), cluster.get_generation()
         has_leader = any(not isinstance(status, str) and status.is_serving for status in replicas)
@@ -36,6 +36,8 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
             sys.stdout.flush()
         try:
             models = cluster.list_models() if has_leader else []
+            running_ids = filter(None, (model.running_job_id for model in models))
+            running_jobs = list(map(cluster.get_job_status, running_ids))
             if any(model.newest_job_id for model in models):
                 job_status = cluster.get_job_status()
             if job_status and (job := job_status.job).last_version > job.start_version:
@@ -45,11 +47,15 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
     if is_json_output:
         fields = {"replicas": replicas, "job": job_status, "newest_version": newest}
         summary = {name: getattr(generation, name) for name in GENERATION_FIELDS}
-        print_json({**fields, "job_error": job_error, "generation": summary, "models": models})
+        model_fields = {"models": models, "running_jobs": running_jobs}
+        print_json({**fields, "job_error": job_error, "generation": summary, **model_fields})
     else:
         if len(models) > 1 or any(model.queued_job_ids for model in models):
             print()
             print_model_list(models)
+        for status in running_jobs:  # The newest job may be queued, or of another model.
+            if not job_status or status.job.job_id != job_status.job.job_id:
+                print("", *describe_job(status), sep="\n")
         if job_status:
             print("", *describe_job(job_status), sep="\n")
         if newest and newest.is_screened_by_helper:

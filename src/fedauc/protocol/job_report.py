@@ -8,7 +8,7 @@ from typing import Any, Literal
 import msgspec
 
 from fedauc.protocol.data_report import DataFinding
-from fedauc.protocol.operator_messages import Job, ManualPromotion
+from fedauc.protocol.operator_messages import Job, JobStatus, ManualPromotion
 
 MemberStatus = Literal[
     "participated",
@@ -75,3 +75,15 @@ class JobReport(msgspec.Struct, frozen=True, kw_only=True):
     members: list[MemberOutcome]
     boosting: BoostingOutcome | None = None  # None until the job's first boosting round.
     certificate_warnings: list[str] = []  # At the time of the report.
+
+    def mark_overdue_members(self, status: JobStatus) -> "JobReport":
+        """A report comes from the log, which does not have the members that an open round lacks."""
+        names = set(status.missing_members if status.waiting_reason else ())
+        detail = "is missing from the open round"
+        members = [
+            msgspec.structs.replace(member, status="missing", detail=detail, needs_attention=True)
+            if member.status == "pending" and member.name in names
+            else member
+            for member in self.members
+        ]
+        return msgspec.structs.replace(self, members=members)

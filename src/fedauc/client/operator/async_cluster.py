@@ -238,7 +238,11 @@ class AsyncCluster:
                 return
 
     async def get_job_report(self, job_id: int | None = None) -> JobReport:
-        return await self._call_leader(api.GetJobReport(job_id), JobReport)
+        report = await self._call_leader(api.GetJobReport(job_id), JobReport)
+        if report.job.state != "running":
+            return report
+        progress = await self.get_progress(report.job.job_id, after_version=sys.maxsize)
+        return report.mark_overdue_members(progress.status)
 
     async def get_promoted_version(self, model_name: str = DEFAULT_MODEL) -> int | None:
         return await self._call_leader(api.GetPromotedVersion(model_name), int) or None
