@@ -13,12 +13,22 @@ def is_table(head: bytes) -> bool | None:
     return head.startswith(TABLE_PREFIX) or None
 
 
+def get_remainder(data: bytes) -> bytes:
+    """Half of the tables keep some of their bytes."""
+    return data[24 : len(data) // 2] if len(data) >= 128 and data[len(TABLE_PREFIX)] % 2 else b""
+
+
+def select_table_data(data: bytes) -> bool | bytes | None:
+    return is_table(data) and (get_remainder(data) or True)
+
+
 class ErasureWorkload(LogWorkload):
     def __init__(self, cluster: Cluster) -> None:
         super().__init__(cluster)
         self._last_index, self._later_indexes = 0, frozenset[int]()
         self._is_request_final = False
         cluster.checker.may_be_erased = self._is_requested
+        cluster.checker.get_remainder = get_remainder
         self._request_erasure()
 
     def create_entry(self) -> bytes:
@@ -72,7 +82,7 @@ class ErasureWorkload(LogWorkload):
     def _send_request(self) -> None:
         for process in self._cluster.processes.values():
             if self._last_index:
-                process.log.erase_entries(self._last_index, is_table, self._later_indexes)
+                process.log.erase_entries(self._last_index, select_table_data, self._later_indexes)
 
     def _request_erasure(self) -> None:
         """A restarted process gets the request again, as it does from its replicated state."""

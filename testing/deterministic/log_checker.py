@@ -53,6 +53,7 @@ class LogChecker:
         self._leader_logs = defaultdict[str, LeaderLogs](dict, {INITIAL_DIGEST: self.leader_logs})
         self.generations: dict[str, Generation] = {}  # All that were proposed or signed, by digest.
         self.may_be_erased: Callable[[int, bytes], bool] = lambda index, data: False
+        self.get_remainder: Callable[[bytes], bytes] = lambda data: b""
         self._disks, self._archives = disks, archives
         self._forced_generations: dict[str, Generation] = {}  # Those in effect.
         self._histories = {"": self.committed}  # By history ID. Several can share one list.
@@ -168,7 +169,8 @@ class LogChecker:
 
     def restore_erased_data(self, history: list[CommittedEntry], index: int, data: bytes) -> bytes:
         proposal = history[index - 1].data if index <= len(history) else b""
-        return proposal if not data and self.may_be_erased(index, proposal) else data
+        is_erased = data == self.get_remainder(proposal) and self.may_be_erased(index, proposal)
+        return proposal if is_erased else data
 
     def _list_ancestors(self, generation: Generation) -> Iterator[str]:
         """Yield the digests from `generation` back to generation 0."""

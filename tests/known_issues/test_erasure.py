@@ -29,11 +29,6 @@ def list_jobs_after_erasure(release, directory):
     return [entry for entry in entries if entry["type"] == "JobStarted"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only whole entries are erased")
-def test_erasure_removes_the_probe_rows_that_0_4_0_logged(tmp_path):
-    assert not any(job["plan"]["probe_rows"] for job in list_jobs_after_erasure("0.4.0", tmp_path))
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are in the job's record")
 def test_erasure_removes_the_hashes_of_its_rows(tmp_path):
     specs = [job["feature_spec"] for job in list_jobs_after_erasure("0.5.0", tmp_path)]

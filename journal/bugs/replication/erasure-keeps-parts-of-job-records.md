@@ -1,12 +1,10 @@
-# Open: an erasure keeps parts of job records, and damages a copy that it overtakes
+# Partly open: an erasure keeps parts of job records, and damages a copy that it overtakes
 
 - **Found by:** the review of the design, and an independent model tester.
 - **Symptom:** a job's record keeps its row hashes, and one of releases 0.1.0 to 0.4.0 also its probe rows. A file copy of a replica
   fails `fedauc verify` if an erasure runs meanwhile.
 - **Cause:** a tombstone replaces a whole entry in place, and the state cannot be replayed without the job's record.
 - **Considered, not built:**
-  - A tombstone that carries a redacted record. The header's digest would not cover it, so segments, repairs, transfers and the archive
-    each need a second checksum and a new format.
   - Moving the hashes into a chunk. A later comparison reads absent hashes as "no trained row", so every version that is older than the
     retention period would lose its checks.
   - Reading a half-erased chunk in a copy as a tombstone. The copy's metadata is then still newer than its segment, which `verify` cannot
@@ -16,5 +14,16 @@
   overwriting the old one does not change that. A copy from a file system snapshot is not affected.
 - **Why the hashes have no fix:** a later job must recognize each row that its parent, or the promoted version, has trained on or reported on. Whatever
   stored value allows that also confirms a known transaction, which is the leak. Every version must stay usable for a warm start, so that value must stay.
-- **Not tried:** rewriting the records of releases 0.1.0 to 0.4.0, which needs the new format above.
 - **Tests:** the expected failures in `tests/known_issues/test_erasure.py`.
+
+## The records of releases 0.1.0 to 0.4.0
+
+- **Fix:** a tombstone can end with a *remainder*, which the application reads instead of the entry. It is the job's record without its probe rows, and without the row digests that no release since 0.5.0 reads.
+  The entry keeps its header, so it still equals a copy that is not erased. No version's digest covers a job's record, so the chain is unchanged.
+- **Why it cannot lose the record:** a remainder has its own checksum, and a repair accepts either it or the original. The metadata holds it until it is synced in the segment.
+- **Rejected without a run:** a redacted copy in a later entry. Every reader of the log would have to look ahead, because the job's versions cannot be applied without its record.
+- **Found while writing it:** an archive that 0.5.0 had erased would have kept the rows, because its stored progress was past them. That progress has a new encoding, and the earlier one reads as 0.
+- **Tests:** `tests/upgrade/test_erasure.py` on the logs of all releases. The tests of power loss, unreadable blocks and retired logs now include an entry with a remainder, and so does about half of the workload `erasure`.
+  Its seeds 0 to 399 had no violation, with 19,150 erased entries.
+- **Cost:** a new form of tombstone, which 0.5.0 would read as damage. After an upgrade, the leader reads the erased part of its log once more, and rewrites its tombstones in the archive. An erasure that 0.5.0 committed takes these rows at the first start.
+- **Left:** such a record goes by its own date, and not by that of a table that it reused.

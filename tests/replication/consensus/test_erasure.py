@@ -3,16 +3,18 @@
 import itertools
 from random import Random
 
+import msgspec
 import pytest
 
 from fedauc.replication.consensus.erasure import advance_erasure
 from fedauc.replication.contract import archive, records
 from fedauc.replication.contract.filesystem import StorageError, lock_directory
 from fedauc.replication.generations.retired_logs import erase_retired_logs
+from fedauc.replication.storage.generation_entries import get_application_data
 from fedauc.replication.storage.offline import ReadOnlyLog, open_log_read_only
 from fedauc.replication.storage.store import LogStore, StoreLimits
 from fedauc.rounds.state.records import ChunkStored, RetentionSet, encode_record, is_chunk_entry
-from testing.deterministic.erasure import is_table
+from testing.deterministic.erasure import get_remainder, is_table, select_table_data
 from testing.deterministic.schedule import run_schedule
 from tests.replication.stores import create_store, flush_store, open_store
 from tests.replication.support import ScriptedCluster
@@ -20,8 +22,9 @@ from tests.replication.support import ScriptedCluster
 URL = "archive"
 ROW = b"<held-out row>"
 TABLE = b"table" + ROW * 100
-ENTRIES = [b"", TABLE, b"version" * 20, TABLE, TABLE, b"version"]
-ERASED_ENTRIES = [b"" if is_table(data) else data for data in ENTRIES]
+MIXED_ENTRY = b"table!" + b"<job>" * 400 + ROW * 100  # It keeps a remainder.
+ENTRIES = [b"", TABLE, b"version" * 20, MIXED_ENTRY, TABLE, TABLE, b"version"]
+ERASED_ENTRIES = [get_remainder(data) if is_table(data) else data for data in ENTRIES]
 
 
 def fill_store(store, entries=ENTRIES):
@@ -34,7 +37,7 @@ def fill_store(store, entries=ENTRIES):
 def erase_store(store):
     for _ in range(2):
         flush_store(store)
-        advance_erasure(store, store.last_index, is_table)
+        advance_erasure(store, store.last_index, select_table_data)
     flush_store(store)
 
 
@@ -138,6 +141,34 @@ def test_data_that_a_repair_brings_back_is_erased_again():
     assert not has_row(disk) and store.get_erased_index() == len(ENTRIES)
 
 
+@pytest.mark.parametrize("seed", range(10))
+def test_damaged_remainder_is_repaired_only_by_an_intact_copy(seed):
+    random, (disk, store) = Random(seed), create_store()
+    fill_store(store)
+    erase_store(store)
+    assert store.metadata.tombstones == {}
+    copy, store = store.read_part(4, "data"), open_store(disk)
+    (first_index, record), offset = store.locate_record(4), random.randrange(len(copy))
+    disk.flip_bit(records.get_segment_name(first_index), record.data_offset + offset, 0)
+    store.scrub_entry(4)
+    store.repair_part(4, "data", copy[:offset] + bytes([copy[offset] ^ 1]) + copy[offset + 1 :])
+    assert list(store.damaged_parts) == [(4, "data")]
+    store.repair_part(4, "data", copy)
+    flush_store(store)
+    assert read_log(ReadOnlyLog(disk)) == ERASED_ENTRIES
+
+
+def test_archive_that_an_earlier_release_has_erased_is_erased_again():
+    cluster = ScriptedCluster(3, archive_url=URL)
+    index = cluster.commit_entry(MIXED_ENTRY)
+    cluster.archives[URL].objects[0] = records.add_checksum(msgspec.msgpack.encode(index))
+    for process in cluster.processes.values():
+        process.log.erase_entries(index, select_table_data)
+    wait_for_archive(cluster, index)
+    data = archive.read_entry(cluster.archives[URL], index).data
+    assert get_application_data(data) == get_remainder(MIXED_ENTRY) != b""
+
+
 def test_entries_in_unreadable_blocks_are_erased(monkeypatch):
     disk, store = create_store()
     fill_store(store)
@@ -152,7 +183,7 @@ def test_retired_logs_are_erased_and_free_their_space(tmp_path):
     with lock_directory(path) as filesystem:
         store = LogStore(filesystem, records.create_metadata("test", 2, 3), StoreLimits())
         fill_store(store, [*ENTRIES, *[TABLE * 1000] * 12])
-    erase_retired_logs(tmp_path / "log", is_table)
+    erase_retired_logs(tmp_path / "log", select_table_data)
     assert read_log(open_log_read_only(path)) == ERASED_ENTRIES + [b""] * 12
     assert not any(ROW in file.read_bytes() for file in path.iterdir())
     assert sum(file.stat().st_blocks * 512 for file in path.iterdir()) < 1 << 20

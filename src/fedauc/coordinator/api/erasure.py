@@ -20,7 +20,7 @@ from fedauc.protocol.operator_messages import EraseTables, ErasureProgress
 from fedauc.replication.contract.interface import ReplicatedLog
 from fedauc.replication.generations.retired_logs import erase_retired_logs
 from fedauc.rounds.replica.coordinator import Coordinator
-from fedauc.rounds.state.records import TablesErased, is_chunk_entry
+from fedauc.rounds.state.records import TablesErased, select_erased_data
 from fedauc.rounds.state.replicated_state import ClusterState
 from fedauc.rounds.state.table_history import (
     CLOCK_TOLERANCE_SECONDS,
@@ -126,7 +126,7 @@ class Eraser:
             await asyncio.sleep(POLL_SECONDS)
             if (record_index := self._state.erasure.record_index) > self._retired_record_index:
                 try:
-                    await asyncio.to_thread(erase_retired_logs, directory, is_chunk_entry)
+                    await asyncio.to_thread(erase_retired_logs, directory, select_erased_data)
                     self._retired_record_index, self._retired_log_error = record_index, ""
                 except FedaucError as error:
                     self._retired_log_error = str(error)

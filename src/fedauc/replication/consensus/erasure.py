@@ -15,7 +15,7 @@ from fedauc.replication.consensus.state import ReplicaState
 from fedauc.replication.contract import archive
 from fedauc.replication.contract.archive import ArchivedEntry, ArchiveTask
 from fedauc.replication.contract.interface import EntrySelector, EntryUnavailableError
-from fedauc.replication.contract.tombstone import is_tombstone
+from fedauc.replication.contract.tombstone import add_remainder, is_tombstone
 from fedauc.replication.storage.store import LogStore
 
 _MAX_STEP_ENTRY_COUNT = 128
@@ -31,7 +31,7 @@ def advance_erasure(
     """Check the next entries. A damaged one is checked again after its repair."""
     if store.is_erasing:
         return
-    checked_indexes, erased_indexes, byte_count = [], [], 0
+    checked_indexes, tombstones, byte_count = [], {}, 0
     indexes = chain(
         range(store.checked_erasure_index + 1, last_index + 1),
         sorted(later_indexes - store.checked_later_indexes),
@@ -45,12 +45,13 @@ def advance_erasure(
         tombstone = store.locate_record(index)[1].header.tombstone
         if is_erasable(head) is not False and not head.startswith(tombstone):
             with suppress(EntryUnavailableError):
-                if is_erasable(data := store.read_part(index, "data")):
-                    erased_indexes.append(index)
+                if result := is_erasable(data := store.read_part(index, "data")):
+                    tombstones[index] = add_remainder(tombstone, b"" if result is True else result)
+                    assert len(tombstones[index]) <= len(data)
                 byte_count += len(data)
     store.checked_later_indexes = later_indexes & {*store.checked_later_indexes, *checked_indexes}
     prefix_indexes = [index for index in checked_indexes if index <= last_index]
-    store.erase_entries(erased_indexes, max([store.checked_erasure_index, *prefix_indexes]))
+    store.erase_entries(tombstones, max([store.checked_erasure_index, *prefix_indexes]))
 
 
 class ArchiveEraser:

@@ -112,13 +112,15 @@ def compare_entry(store: ArchiveStore, entry: ArchivedEntry) -> int | None:
 def read_erased_index(store: ArchiveStore) -> int:
     """Return the index up to which the archive holds no erasable entry, or 0 if it is unknown."""
     content = records.strip_checksum(store.read_object(_ERASURE_OBJECT) or b"")
-    return msgspec.msgpack.decode(content, type=int) if content else 0
+    # fedauc 0.5 stored a plain integer. It wrote no remainders, so its work is repeated.
+    value = msgspec.msgpack.decode(content, type=int | tuple[int]) if content else 0
+    return value[0] if isinstance(value, tuple) else 0
 
 
 def replace_entries(store: ArchiveStore, entries: list[ArchivedEntry], erased_index: int) -> int:
     """Write the tombstones `entries`, and then `erased_index`, which is returned."""
     contents = {entry.index: _encode_object(entry) for entry in entries}
-    store.replace_objects(contents | {_ERASURE_OBJECT: _encode_object(erased_index)})
+    store.replace_objects(contents | {_ERASURE_OBJECT: _encode_object((erased_index,))})
     return erased_index
 
 
@@ -157,5 +159,5 @@ def _is_same_entry(first: ArchivedEntry, second: ArchivedEntry) -> bool:
     return (first.term, describe_data(first.data)) == (second.term, describe_data(second.data))
 
 
-def _encode_object(value: ArchivedEntry | int) -> bytes:
+def _encode_object(value: ArchivedEntry | tuple[int]) -> bytes:
     return records.add_checksum(msgspec.msgpack.encode(value))

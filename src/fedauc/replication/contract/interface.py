@@ -15,8 +15,9 @@ MAX_ENTRY_BYTES = 14 << 20
 
 Role = Literal["sealed", "learner", "recovering", "follower", "candidate", "leader"]
 DirectoryRole = Literal["sealed", "learner", "voter"]
-# Takes at least an entry's first 64 bytes. Returns None if it does not recognize them.
-EntrySelector = Callable[[bytes], bool | None]
+# Takes at least an entry's first 64 bytes. Returns None if it does not recognize them. For a whole
+# entry, it may return the remainder, which must be `REMAINDER_OFFSET` bytes shorter.
+EntrySelector = Callable[[bytes], bool | bytes | None]
 
 
 class LogUsageError(FedaucError):

@@ -19,13 +19,15 @@ from fedauc.replication.contract.generation import (
 )
 from fedauc.replication.contract.interface import EntryUnavailableError
 from fedauc.replication.contract.records import GenerationStart
-from fedauc.replication.contract.tombstone import is_tombstone
+from fedauc.replication.contract.tombstone import get_remainder, is_tombstone
 from fedauc.replication.storage.store import LogStore
 
 
 def get_application_data(data: bytes) -> bytes:
-    """The application reads the record of a generation, and an erased entry, as empty."""
-    return b"" if is_generation_entry(data) or is_tombstone(data) else data
+    """The application reads the record of a generation as empty, and a tombstone's remainder."""
+    if is_tombstone(data):
+        return get_remainder(data)
+    return b"" if is_generation_entry(data) else data
 
 
 def create_start(index: int, generation: Generation) -> GenerationStart:

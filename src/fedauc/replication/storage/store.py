@@ -24,7 +24,7 @@ from fedauc.replication.contract.filesystem import (
 )
 from fedauc.replication.contract.interface import EntryUnavailableError
 from fedauc.replication.contract.records import GenerationStart, Header, Metadata, Position, Record
-from fedauc.replication.contract.tombstone import describe_data
+from fedauc.replication.contract.tombstone import describe_data, get_remainder, is_tombstone
 from fedauc.replication.storage import blocks, chain, segments
 from fedauc.replication.storage.cache import WriteBackCache
 from fedauc.replication.storage.startup import load_metadata, restore_log
@@ -216,12 +216,16 @@ class LogStore:
             content = self.filesystem.read(name, record.data_offset, HEAD_BYTES)
         return (content or b"")[: min(record.header.data_bytes, HEAD_BYTES)]
 
-    def erase_entries(self, indexes: list[int], checked_index: int) -> None:
-        """Erase durable entries. No earlier erasure may be pending."""
+    def erase_entries(self, tombstones: dict[int, bytes], checked_index: int) -> None:
+        """Erase durable entries, by index. No earlier erasure may be pending."""
         self.checked_erasure_index = checked_index
-        if indexes:
-            headers = (self.locate_record(index)[1].header for index in indexes)
-            self.metadata.tombstones = {item.entry_index: item.tombstone for item in headers}
+        # The metadata keeps a remainder only until it is written, because it can be long.
+        remainders = {
+            i: item for i, item in self.metadata.tombstones.items() if get_remainder(item)
+        }
+        unwritten = {i: item for i, item in remainders.items() if (i, "data") in self.damaged_parts}
+        if tombstones or unwritten != remainders:
+            self.metadata.tombstones = unwritten | tombstones
             self.save_commit_index()  # No start may take a half-erased entry for a torn append.
             self._sync_metadata()
             self._write_tombstones()
@@ -335,7 +339,7 @@ class LogStore:
             self._fill_gap(first_index, records.decode_header(content))
         elif describe_data(content) == (record.header.data_bytes, record.header.data_digest):
             self._deferred_repairs[index] = content
-            if content != record.header.tombstone:
+            if not is_tombstone(content):
                 self._repeat_erasure(index)
         for repaired_index in filter(self._write_repair, list(self._deferred_repairs)):
             self._cache_content(repaired_index, self._deferred_repairs.pop(repaired_index))

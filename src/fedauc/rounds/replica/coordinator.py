@@ -51,7 +51,7 @@ from fedauc.rounds.state.records import (
     compute_digest,
     decode_record,
     encode_record,
-    is_chunk_entry,
+    select_erased_data,
 )
 from fedauc.rounds.state.replicated_state import (
     ClusterState,
@@ -264,7 +264,7 @@ class Coordinator:
             self._wait_for_repair(error, *self._models.values())
         if self.state.erasure.record_index:  # The log's status then describes the applied erasure.
             last_index, later_indexes = self.state.get_erasable_indexes()
-            self._log.erase_entries(last_index, is_chunk_entry, later_indexes)
+            self._log.erase_entries(last_index, select_erased_data, later_indexes)
         self._due_time = max(self.get_deadline(), now)
 
     def _wait_for_repair(self, error: EntryUnavailableError, *models: ModelRuntime) -> None:

@@ -1,8 +1,8 @@
 """The records of the replicated log. docs/design/architecture.md describes their encoding.
 
 The leader computes a record and every replica stores the same bytes, so a version's digest is the
-SHA-256 of its log entry. Only a `ChunkStored` is ever erased, and no entry is rewritten:
-`decode_record` reads the format version first, and converts an earlier format in memory.
+SHA-256 of its log entry. Only `select_erased_data` ever changes an entry: `decode_record` reads the
+format version first, and converts an earlier format in memory.
 """
 
 import hashlib
@@ -15,6 +15,7 @@ from fedauc import __version__
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import ModelSettings
 from fedauc.data.features.spec import FeatureSpec
+from fedauc.data.features.split import Split
 from fedauc.errors import FedaucError
 from fedauc.evaluation.layout import EvaluationSettings
 from fedauc.evaluation.result import EvaluationResult, OpenedParts
@@ -24,6 +25,7 @@ from fedauc.protocol.audit import Author
 from fedauc.protocol.data_report import DataFinding, DataReport
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, ManualPromotion, Promotion
+from fedauc.replication.contract.tombstone import REMAINDER_OFFSET
 from fedauc.rounds.state import compatibility as archived
 from fedauc.screening.interface import Finding
 from fedauc.training.contract.interface import Snapshot, TrainingPlan
@@ -296,6 +298,10 @@ _TYPE_PREFIXES = {  # In any format.
     record_type: msgspec.msgpack.encode({"type": record_type.__name__})[1:]
     for record_type in get_args(Record)
 }
+_INLINE_PROBE_PREFIXES = tuple(  # They follow the size of a map, which has 1 or 3 bytes.
+    msgspec.msgpack.encode({"type": "JobStarted", "format_version": version})[1:]
+    for version in (1, 2, 3)
+)
 
 
 def is_chunk_entry(head: bytes) -> bool | None:
@@ -303,6 +309,32 @@ def is_chunk_entry(head: bytes) -> bool | None:
     if head.startswith(_TYPE_PREFIXES[ChunkStored], 1):  # After the size of its map.
         return True
     return False if head.startswith(tuple(_TYPE_PREFIXES.values()), 1) else None
+
+
+def select_erased_data(entry: bytes) -> bool | bytes | None:
+    """An `EntrySelector` of each chunk, and of two parts of a job's record of formats 1 to 3.
+
+    Those are the probe rows, and the row digests that `Split` skips. Other fields keep their bytes.
+    """
+    if not any(entry.startswith(_INLINE_PROBE_PREFIXES, offset) for offset in (1, 3)):
+        return is_chunk_entry(entry)
+    try:
+        fields: dict[str, Any] = _decode_fields(entry)
+    except msgspec.DecodeError:  # `entry` is only a head.
+        return None
+    spec: dict[str, Any] = _decode_fields(fields["feature_spec"])
+    if split := "split" in spec and _decode_fields(spec["split"]):
+        spec["split"] = {key: split[key] for key in split if key in Split.__struct_encode_fields__}
+    plan = _decode_fields(fields["plan"]) | {"probe_rows": b""}
+    remainder = msgspec.msgpack.encode(fields | {"plan": plan, "feature_spec": spec})
+    return remainder if len(remainder) + REMAINDER_OFFSET <= len(entry) else False
+
+
+def _decode_fields(data: bytes | msgspec.Raw) -> dict[str, msgspec.Raw]:
+    fields: dict[str, msgspec.Raw] | None = msgspec.msgpack.decode(
+        data, type=dict[str, msgspec.Raw] | None
+    )
+    return fields or {}
 
 
 def encode_record(record: Record) -> bytes:
