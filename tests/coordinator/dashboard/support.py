@@ -179,6 +179,12 @@ class ControlledSource:
         fields = versions.get("default", 0), self.role == "leader", 12, []
         return ReplicaStatus(self.replica_id, log, *fields, model_versions=versions)
 
+    def count_jobs(self):
+        return len(self.jobs)
+
+    def get_job(self, job_id):
+        return self.jobs[job_id - 1]
+
     def list_jobs(self):
         return self.jobs
 

@@ -3,12 +3,13 @@
 import asyncio
 from itertools import combinations
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from fedauc.coordinator.dashboard.collector import Collector
 from fedauc.replication.contract.generation import create_initial_generation
-from tests.coordinator.dashboard.support import ControlledSource, MemoryPeers
+from tests.coordinator.dashboard.support import ControlledSource, MemoryPeers, create_job
 
 
 def check_partition(replica_count, connected_ids, overrides=()):
@@ -38,3 +39,10 @@ def test_only_a_majority_with_its_leader_is_ready(replica_count):
 @pytest.mark.parametrize("overrides", [{"term": 2}, {"role": "recovering"}])
 def test_leader_is_not_ready_if_its_peers_may_have_elected_another(overrides):
     assert not check_partition(3, range(3), overrides)[0]
+
+
+def test_status_of_each_probe_does_not_list_all_jobs():
+    source = ControlledSource(0, [create_job(job_id, job_id) for job_id in (1, 2, 3)])
+    source.list_jobs = Mock(wraps=source.list_jobs)
+    status = Collector(Mock(), source, MemoryPeers(0, {})).get_local_status()
+    assert (status.job.job.job_id, source.list_jobs.call_count) == (3, 0)

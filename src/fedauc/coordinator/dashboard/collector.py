@@ -53,6 +53,10 @@ class Source(Protocol):
 
     def get_status(self) -> ReplicaStatus: ...
 
+    def count_jobs(self) -> int: ...
+
+    def get_job(self, job_id: int) -> Job: ...
+
     def list_jobs(self) -> Sequence[Job]:
         """Return every job, oldest first."""
 
@@ -80,16 +84,16 @@ class Collector:
         self._read_evaluation = lru_cache(MAX_CACHED_EVALUATION_COUNT)(source.read_evaluation)
 
     def get_local_status(self) -> LocalStatus:
-        jobs = self._source.list_jobs()
+        source = self._source
 
         def get_job_status(job_id: int | None) -> JobStatus | None:
-            return self._source.get_job_status(jobs[job_id - 1]) if job_id else None
+            return source.get_job_status(source.get_job(job_id)) if job_id else None
 
         models = [
             ModelStatus(model, *map(get_job_status, _list_current_job_ids(model)))
-            for model in self._source.list_models()
+            for model in source.list_models()
         ]
-        return LocalStatus(self._source.get_status(), get_job_status(len(jobs)), models)
+        return LocalStatus(source.get_status(), get_job_status(source.count_jobs()), models)
 
     def get_summary(self, model_name: str, version: int) -> VersionSummary:
         if (key := (model_name, version)) not in self._summaries:
