@@ -41,6 +41,8 @@ from fedauc.protocol.promoted_model import decode_stored_model
 from fedauc.training.contract.interface import MemberPlan
 from fedauc.wire import decode_strictly
 
+COPY_SAMPLE_STRIDE = 8  # The values of every eighth new legitimate row are compared with the notes.
+
 
 class RowCounter:
     """The `LocalTrainer` of an evaluation. It keeps the scores, because a layout can be refined."""
@@ -106,6 +108,7 @@ def count_untrained_rows(
     for text, count in [
         ("rows left out because they have no ID, and may have trained", reader.row_counts[0]),
         ("files left out because they have rows of the held-out table", reader.shared_file_count),
+        ("files left out because they have trained rows with other IDs", reader.copied_file_count),
     ]:
         if count:
             findings.append(LocalFinding(DataFinding(kind="copies", text=f"{text}: {count:,}")))
@@ -154,6 +157,7 @@ def _collect_file_error(errors: list[DataError]) -> Iterator[None]:
 class _FileCounts:
     def __init__(self) -> None:
         self.row_counts = np.zeros(2, np.int64)  # Of the ambiguous rows, and of the new ones.
+        self.copy_counts = np.zeros(2, np.int64)  # The arguments of `has_changed_ids`.
         self.fraud_hashes: dict[HashedColumns, list[Hashes]] = defaultdict(list)  # Of new rows.
 
 
@@ -192,6 +196,7 @@ class _RowReader:
         )
         self.consent, self.row_counts = consent, _FileCounts().row_counts
         self.shared_file_count = 0  # Of the files that have reference rows.
+        self.copied_file_count = 0  # Of those that have trained rows with other IDs.
         self._is_cancelled, self._reference_filters = is_cancelled, task.reference_filters
         self._model, self._settings, self._csv = model, settings, config.csv
         self._scorer, self._row_filter = Scorer(model, config.allowed_modules), row_filter
@@ -209,6 +214,10 @@ class _RowReader:
         ):
             store.remove_last_file()
             self.shared_file_count += 1
+            return False
+        if self._row_filter.has_changed_ids(*counts.copy_counts.tolist()):
+            store.remove_last_file()
+            self.copied_file_count += 1
             return False
         self.row_counts += counts.row_counts
         return True
@@ -230,6 +239,10 @@ class _RowReader:
                 has_noted_id, is_ambiguous, ids = self._row_filter.mark_rows(batch, columns, inputs)
                 is_new = ~(has_noted_id | is_ambiguous)
                 counts.row_counts += is_ambiguous.sum(), is_new.sum()
+                indexes = np.flatnonzero(is_new & ~labels)[::COPY_SAMPLE_STRIDE]
+                if spec.id_column and len(indexes):
+                    is_copy = self._row_filter.mark_equal_values(batch.take_rows(indexes))
+                    counts.copy_counts += is_copy.sum(), len(indexes)
                 if len(indexes := np.flatnonzero(is_new & labels)):
                     fraud_rows = batch.take_rows(indexes)
                     for item in self._hashed_columns:

@@ -6,7 +6,7 @@ trained must exist and be comparable, or else the member declines.
 
 Rows with IDs are equal if their IDs are. Other rows are equal if their values are, even by chance.
 Chance matches are the frequent rows, so leaving out many would bias a result. Then the member
-declines.
+declines. If equal rows are rare, a file with many under other IDs has been exported again.
 
 A note is named by the version on which the member first joined the job, and by its ID. It holds
 checksums and 64-bit hashes, and no cell value.
@@ -45,6 +45,7 @@ TRAINED_DIRECTORY = "trained"
 FORMAT_VERSION = 2
 MAX_JOB_COUNT = 128
 MAX_CHANCE_SHARE = 0.01  # Of the new rows, which may be left out because they match by chance.
+MAX_COPY_SHARE, MIN_COPY_COUNT = 0.25, 8  # Of a sample of a file's legitimate rows with new IDs.
 _NAME_PATTERN = "[0-9]" * 10 + "-*[0-9]"
 _HASHED_ROW_COUNT, _HASHED_CELL_COUNT = 1 << 16, 1 << 22  # Both are limits per call.
 _ID_HASH_STEP = 1 << 12  # Divides each result of `convert_to_hashes`.
@@ -143,6 +144,21 @@ class TrainedRowFilter:
             hashes = hash_inputs(np.ascontiguousarray(inputs), self._spec)
             is_ambiguous |= _match_hashes(known, hashes)
         return has_noted_id, is_ambiguous & ~has_noted_id, id_hashes
+
+    def mark_equal_values(self, batch: Batch) -> Mask:
+        """Return the rows whose values equal those of a noted row, whatever their IDs are."""
+        is_equal = np.zeros(len(batch), np.bool_)
+        for item in self._rows.row_sets:
+            is_equal |= _match_hashes(item.value_hashes, item.key.hash_values(batch))
+        return is_equal
+
+    def has_changed_ids(self, copy_count: int, sample_size: int) -> bool:
+        """The counts are those of `mark_equal_values`, in a file's new legitimate rows.
+
+        Fraud rows are no evidence, because an attack can repeat one row.
+        """
+        is_unusual = copy_count >= max(MIN_COPY_COUNT, MAX_COPY_SHARE * sample_size)
+        return is_unusual and self._copied_share <= MAX_CHANCE_SHARE
 
     def check_chance_matches(self, ambiguous_row_count: int, new_row_count: int) -> None:
         """Raise if over `MAX_CHANCE_SHARE` of the new rows may match by chance."""

@@ -1,0 +1,14 @@
+# An evaluation counted trained rows whose IDs an export had changed
+
+- **Found by:** an independent model tester, on a cluster.
+- **Symptom:** a bank read a trained CSV file with pandas and saved it again, which removed the leading zeros of its IDs. The evaluation counted 510 fraud rows
+  in place of 420, without a finding. With the IDs read as text, it counted 420.
+- **Cause:** the file had a new checksum, and a row with an ID was compared only by that ID. The note also has the hashes of the values.
+- **Fix:** the member compares the values of every eighth legitimate row that has a new ID. If a quarter of them, and at least eight, equal noted rows, it leaves
+  the file out with a finding. That applies only if under 1% of the noted legitimate rows equal another, so chance cannot explain the matches.
+- **Rejected, without a run:** leaving out each row whose values match. That would drop recurring payments and the repeated rows of an attack, which IDs exist to keep.
+  Ignoring leading zeros would change the stored hashes, and would not cover rounded or newly tokenized IDs.
+- **Left:** a file of only fraud, a member whose sample has under a quarter of its legitimate rows, frequent equal rows, and `fedauc evaluate`.
+  `tests/known_issues/test_changed_ids.py` has the first two.
+- **Cost:** an eighth of the new legitimate rows are hashed, which was not timed. The new rows of a file that is left out do not count either.
+- **Test:** `tests/member/test_changed_ids.py`. Twelve of its cases fail without the fix, and three check that equal new rows still count.
