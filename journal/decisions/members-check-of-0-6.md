@@ -10,9 +10,10 @@ compared with scikit-learn's on the known new rows. Chromium read the dashboard 
 
 ## What held
 
-- The runbook's first job, daily job, optional column with consent, change of unit, revocation during a job and rollback. So did joining by a signing request, a second model,
+- The runbook's first job, daily job, optional column with consent, change of unit, revocation during a job, lost replica and rollback. So did joining by a signing request, a second model,
   `state_directory` and the health port's metrics.
 - Evaluations counted exactly the untrained rows after a Delta update, deletion and Z-order, files saved again, a restart, a withdrawn consent and a withheld column.
+- `member --check` left out exactly the offset, inverted or negated days in seven windows, and no day of a clean window or of one with shifted weekends.
 - A withdrawn column's values left the cache within 13 s.
 - Of 43 further variants of files, 31 were read correctly and 10 gave an error. Two had chargebacks whose IDs differed in leading zeros or letter case, which are other IDs by the manual.
 - The 13 earlier faults of the dashboard are fixed, and each has a test. The banners' contrast had none, and now has. The shadow of a scrolling table still has none.
@@ -31,5 +32,5 @@ A `Predictor` still cannot be pickled, and `predict_table` raises a bare `TypeEr
 
 ## Not checked
 
-The systemd units, a member's proxy, worker hosts, power loss at a member, replacing a replica, certificate renewal, `has_member_rows`, an unconfirmed pattern, and members with over
-100,000 rows. The newest changes to the checks of offset and negated days were only read. Evaluations on more than one day were not plotted on a real cluster.
+The systemd units, a member's proxy, worker hosts, power loss at a member, a member's automatic renewal, an unconfirmed pattern, and members with over 100,000 rows.
+One job had `has_member_rows`, but its reserved rows were not counted independently. Evaluations on more than one day were not plotted on a real cluster.
