@@ -135,7 +135,7 @@ The counting rounds upload 2.3 GB, which needs 9 s on two links. So the network 
 | Its round, ms | 1,339 / 1,376 / 1,047 | 1,382 / 1,451 / 1,284 |
 | KB per member and round | 92 | 129 |
 
-The gain comes from an earlier first commit and from one or two fewer rounds. A round is slower than in 0.4.0, and has 40% more bytes; I did not trace which change added them.
+The gain comes from an earlier first commit and from one or two fewer rounds. A round is slower than in 0.4.0, and has 40% more bytes; [the uniform masks](../bugs/testing/untraced-failures.md) added most of them.
 On simulated sites it takes twice the 0.6 s that the links and trips need, in both releases.
 
 Two further checks ran once at 37e9be38's source, on a busy machine. `fedauc simulate mixed-10000 --rounds 20` ended after 133 s without a violation.

@@ -7,7 +7,7 @@
 - **Cause.** An idle member pauses its pings for 3 s after each answer. With two real connections on virtual time, that pause and the round trip added up to a stall:
   regularly above 3 s, and beside messages from 2 s on.
 - **Fix.** A member announces a pause only if its previous ping has been answered.
-- **Result.** No stall on virtual time up to 4.4 s. On real processes behind such a proxy, a job of four rounds had no election in two runs, against two elections in one run before.
+- **Result.** No stall on virtual time up to 4.4 s. On real processes behind such a proxy, a job of four rounds had no election in three runs of 53 to 57 s. Before, three runs had 2, 5 and 0, and took 67, 101 and 59 s.
 - **Cost.** A member with a round trip of over 1.5 s sends three times as many pings while it is idle.
 - **Open.** Above 4.5 s, a new connection stalls once before its first answer (`tests/known_issues/test_slow_links.py`). Members of 0.5.0 still pause.
 - **Test.** `tests/transport/test_long_round_trips.py`.
