@@ -28,3 +28,16 @@ Seed 71 was [a leader's pause](../rounds/pause-or-short-outage-failed-the-job.md
 `_is_expected_failure` was checked against the manual. It accepts a refusal only if the difference has exactly the rows of the named member, and one of the two evaluations
 lacks that member. So it accepts no more than the manual does, and the second and third rows above are refusals that it could accept. With a leader that refuses after any earlier sum,
 5 of 20 seeds reported a violation. The workload does not check that a refusal occurs. A separate check found no two opened sums of equal weights that differ by one member in those 700 seeds.
+
+## The simulator's violations after it
+
+The [second announcement](lost-sum-opened-again.md#segments-and-amounts) changes every schedule. The same 700 seeds then reported 16 violations again. Three were of the check that expects a version within 10 s,
+while evaluations committed. That check now also accepts an evaluation's result, and the last training job must still finish. The other 13 remain, and each was traced:
+
+| Seeds | Cause | Expected failure in `tests/known_issues/test_evaluations.py` |
+|---|---|---|
+| 425, 652 | The invalid group was its whole class, of 51 rows with three replicas and of 162 with two. Seven seeds failed for invalid counts before | `test_invalid_counts_of_a_small_member_leave_rows_of_each_class` |
+| 118, 119, 312, 320, 360, 455, 533, 697 | A member of a lost sum missed the repetition, whose `connect_timeout_seconds` is 0.3. Four seeds failed after a lost sum before; the additional commit lengthens that window | `test_evaluation_finishes_although_one_member_of_the_previous_sum_is_absent` |
+| 75, 248, 325 | One member's rows were in only one of two sums | The same |
+
+No seed shows the cause of seed 659 now. `test_connected_member_that_never_answers_delays_an_evaluation_by_under_a_minute` is its expected failure. The workload accepts no more refusals than before.
