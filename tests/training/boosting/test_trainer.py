@@ -13,6 +13,7 @@ from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.boosting.trainer import BoostingTrainer
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import TrainingEngine
+from fedauc.training.leader.planner import MAX_SUM_NORM_RATIO
 from fedauc.training.member.local import create_local_trainer
 from fedauc.trees.ensemble import Ensemble, decode_ensemble
 from fedauc.trees.grower import apply_sums
@@ -230,6 +231,29 @@ def test_job_keeps_the_network_alone_if_the_rules_do_harm(consortium):
     assert final.get_model() == network.get_model() == (network.snapshot.weights, b"")
     assert final.metrics == network.metrics
     assert final.snapshot.validation.selected_version <= NETWORK_ROUND_COUNT
+
+
+def test_only_an_implausible_norm_makes_all_members_suspects(consortium, results):
+    """The history checker cannot recompute that limit, so it accepts either outcome."""
+
+    def create_trainer(plan, rows):
+        trainer = create_local_trainer(plan, rows, noise_seed=0)
+
+        class Trainer:
+            def compute_update(self, broadcast, version):
+                update = trainer.compute_update(broadcast, version)
+                if version == NETWORK_ROUND_COUNT:
+                    update.gradients[:] *= 2 * MAX_SUM_NORM_RATIO
+                return update
+
+        return Trainer()
+
+    assert not any(result.snapshot.suspects for result in results)
+    settings = replace(SETTINGS, screening=ScreeningSettings(enabled=False))
+    rounds = run_rounds(consortium, settings, create_trainer=create_trainer)
+    *_, snapshot = (result.snapshot for result in islice(rounds, NETWORK_ROUND_COUNT + 1))
+    assert any(snapshot.coefficients)  # A sum that wraps around also makes suspects.
+    assert snapshot.suspects == list(range(len(consortium.members)))
 
 
 def test_warm_start_replaces_the_rules(consortium, results):
