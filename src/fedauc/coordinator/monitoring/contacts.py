@@ -70,10 +70,8 @@ class Contacts:
         save_time = time.monotonic()
         try:
             while True:
-                self._merge_contacts([Contact(self._config.credentials.identity, time.time())])
+                self._exchange_contacts()
                 self._refresh_members()
-                roles = self._contacts.keys() - {"member"}
-                self._send_to_peers(self._list_contacts(roles), Topic.CONTACTS)
                 if time.monotonic() > save_time + SAVE_SECONDS:
                     save_time = time.monotonic()
                     await asyncio.to_thread(self._save_file, self._list_contacts(self._contacts))
@@ -140,6 +138,16 @@ class Contacts:
     def _put_renewals(self, certificates: dict[str, bytes]) -> None:
         self._store_renewals(certificates)
         self._send_to_peers(certificates, Topic.RENEWALS)
+
+    def _exchange_contacts(self) -> None:
+        """Date no contact after now, because a wrong clock's would hide each later certificate."""
+        now = time.time()
+        for contact in self._list_contacts(self._contacts.keys() - {"member"}):
+            by_name = self._contacts[contact.identity.role]
+            connected_at = min(contact.connected_at, now)
+            by_name[contact.identity.name] = replace(contact, connected_at=connected_at)
+        self._merge_contacts([Contact(self._config.credentials.identity, now)])
+        self._send_to_peers(self._list_contacts(self._contacts.keys() - {"member"}), Topic.CONTACTS)
 
     def _send_to_peers(self, value: object, topic: Topic) -> None:
         data = msgspec.msgpack.encode(value)
