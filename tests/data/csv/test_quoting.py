@@ -135,3 +135,20 @@ def test_final_quote_of_spark_does_not_hide_the_decimal_mark(tmp_path):
         Selection(["amount"], ["amount"])
     )
     assert sum(len(batch.read_numbers("amount")) for batch in batches) == 120001
+
+
+@pytest.mark.parametrize(("escape", "expected"), [(None, "\\\\"), ("none", "\\\\"), ("all", "\\")])
+def test_backslashes_beside_doubled_quotes_are_named_until_escape_is_set(
+    tmp_path, caplog, escape, expected
+):
+    content = 'id,name\n1,"a ""b"""\n2,c\\\\d\n'
+    assert read_rows(tmp_path, content, ["id"], escape=escape) and not caplog.text
+    assert read_rows(tmp_path, content, ["name"], escape=escape) == [['a "b"'], [f"c{expected}d"]]
+    assert caplog.text.count("column 'name' has doubled backslashes") == (escape is None)
+
+
+def test_single_backslash_shows_that_doubled_ones_are_text(tmp_path, caplog):
+    assert read_rows(tmp_path, 'id,name\n1,"a ""b"""\n2,\\\\host\\d\n', ["name"])[1] == [
+        "\\\\host\\d"
+    ]
+    assert not caplog.text

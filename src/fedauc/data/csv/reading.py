@@ -1,5 +1,6 @@
 """Reads the selected columns of a CSV file, and finds the decimal mark of their numbers."""
 
+import logging
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -12,10 +13,16 @@ from fedauc.data.csv.layout import CsvLayout
 from fedauc.data.csv.parsing import CsvParser
 from fedauc.data.features.spellings import MISSING_SPELLINGS
 
+logger = logging.getLogger(__name__)
+
 MAX_THREAD_COUNT = 8
 _SAMPLE_CHUNK_BYTES = 1 << 16
 _MAX_SAMPLE_CHUNK_COUNT = 16
 _MIN_DECIMAL_EVIDENCE = 200  # Cells; the search for the decimal mark stops when it has this many.
+_BACKSLASH_WARNING = (
+    "%s: column %r has doubled backslashes, and both are kept; set csv.escape to "
+    '"none" if they are text, or to "all" if the export has an escapechar'
+)
 
 
 def read_csv_batches(path: str, layout: CsvLayout, selection: Selection) -> Iterator[Batch]:
@@ -27,8 +34,26 @@ def read_csv_batches(path: str, layout: CsvLayout, selection: Selection) -> Iter
     typed_indexes = plain_indexes if mark and selection.converts_all_rows else ()
     columns = list(selection.columns)
     parser = CsvParser(path, layout, indexes, mark or ".", typed_indexes)
+    may_warn = layout.settings.escape is None and layout.settings.quoting is not False
     for cells, row_numbers in parser.parse_rows(min(pa.cpu_count(), MAX_THREAD_COUNT)):
-        yield Batch(path, cells.rename_columns(columns), row_numbers, mark, columns)
+        cells = cells.rename_columns(columns)
+        if may_warn and (column := _find_doubled_backslashes(cells)) is not None:
+            logger.warning(_BACKSLASH_WARNING, path, column)
+            may_warn = False
+        yield Batch(path, cells, row_numbers, mark, columns)
+
+
+def _find_doubled_backslashes(cells: pa.RecordBatch) -> str | None:
+    """Return the first column that has backslashes, and has them only in pairs."""
+    for name, texts in zip(cells.column_names, cells.columns, strict=True):
+        data = texts.buffers()[2] if texts.type == pa.string() else None
+        if data and (np.frombuffer(data, np.uint8) == ord("\\")).any():
+            count, pair_count = (
+                pc.sum(pc.count_substring(texts, "\\" * n)).as_py() for n in (1, 2)
+            )
+            if count and count == 2 * pair_count:
+                return str(name)
+    return None
 
 
 def sample_numbers(
