@@ -1,4 +1,4 @@
-# A first job promotes models of wrong tables (open)
+# A first job promotes models of wrong tables (partly fixed)
 
 **Found by** `benchmarks.quality.promotion_faults --seed 6 --first-job --repeats 1`: 6 of 22 tables give a harmful, promoted
 model. Without a promoted model, only the members can contradict the table.
@@ -22,7 +22,22 @@ threshold for 0.5% can lie above them. That may also explain the refusal. The th
 separate the tables (seed 6, and 14 corruptions of seed 5). Correct tables gave the ratios 1.16 and 1.18, and unreported fraud or labels from a column, where harmful,
 gave 0.76, 0.42 and 0.83. Harmless tables reached 0.98. One filtered table gave 15, but noise on the scores also raises the ratio, so no upper limit was set.
 
-**Test.** `tests/known_issues/test_promotion.py`.
+**Third attempt, kept.** `rounds/policy/member_alerts.py` uses the threshold for 1%, and applies the members' clamp and noise to the table's scores, so that a correct table expects
+the rate that members can show. It refuses a first job if both their weighted and their median rate are under a third of that. At the threshold for 0.3%, small members of correct
+tables had ratios down to 0.01, which probably explains the first failure. Other jobs chose the rule, among them one on `bank_pilot`. These ran on a cluster afterwards:
+
+| First jobs | Count | Ratio | Refused |
+|---|---|---|---|
+| Correct tables, with 6 to 100 members or a window preset | 16 | 0.73 to 2.97 | 0 |
+| Unreported fraud, harmless | 6 | 0.82 to 1.03 | 0 |
+| Unreported fraud, harmful | 12 | 0.22 to 0.88 | **3** |
+
+**The gain is small.** The harm is at the threshold for 0.1%, which the clamp hides. A limit of one half would have refused 7, but lies too near the correct tables. An upper limit would have
+caught a filtered table with a plain ratio of 6.1, but correct jobs of three rounds reached 5.6. Dropped and emptied columns are not affected.
+
+**Cost.** A table whose legitimate rows are truly three times as risky as those of most members needs one `fedauc promote`. Jobs with under 5,000 legitimate report rows or 20,000 shared legitimate scores in a round are not checked.
+
+**Tests.** `tests/rounds/policy/test_member_alerts.py`, and `tests/known_issues/test_promotion.py` for the rest.
 
 **Rejected: no promotion of a first job.** Every documented program, from the tutorial on, exports its first job's model. The operator would have to run `fedauc promote` with no more evidence than the job had,
 and a refusal protects no earlier model.

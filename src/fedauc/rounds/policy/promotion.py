@@ -26,6 +26,7 @@ from fedauc.rounds.policy.member_agreement import (
     check_recorded_aucs,
     find_differing_baseline,
 )
+from fedauc.rounds.policy.member_alerts import check_member_alerts
 from fedauc.rounds.policy.model_comparison import is_difference_acceptable
 from fedauc.rounds.policy.optional_columns import needs_promoted_spec, review_optional_columns
 from fedauc.rounds.policy.scored_version import SCORED_VERSION_COUNT
@@ -103,6 +104,7 @@ def review_promotion(
             if not _is_fault_accepted(fault, accepted_keys)
         ),
         *check_member_auc(record, job, reader),
+        *([] if state.promoted_version else check_member_alerts(record, job, reader)),
         *check_recorded_aucs(record, promotion, reader),
         # Rule 5.
         *(describe_lost_share(name, *shares) for name, shares in absent_shares.items()),
