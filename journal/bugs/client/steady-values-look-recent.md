@@ -15,3 +15,9 @@
 - **Results:** of 192 generated new values and columns, the same are found as before this fix.
 - **Cost:** a table of transactions over more than 400 days is checked as one without a timestamp.
 - **Tests:** `test_hours_of_an_incomplete_day_are_not_recent`, `test_column_of_an_incomplete_days_hours_is_not_recent` and `test_values_of_new_accounts_are_not_recent`.
+
+## Open: the day of the month
+
+A `day_of_month` column was tried on a cluster, with a tenth of the newest days' fraud reported (single runs). With 14 days, the job was rightly refused: its threshold gave no alert on the next day.
+With 35 days, the value counts as periodic, and the job was promoted. Its threshold for 0.1% gave 0.08% to 0.23% for three weeks, and 0.015% on a day of the fourth. Without the column, it gave 0.08% on each day.
+Measuring periodic values would refuse every table with a risky weekday, and a model that holds for three weeks, so that was not tried. `tests/known_issues/test_recent_values.py` has this case, and the one of many future rows.

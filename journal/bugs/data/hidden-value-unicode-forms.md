@@ -14,3 +14,8 @@
   of 0.5.0 still uses the old buckets for other forms. Without an `id_column`, it then misses those rows in the report filter.
 - **Test:** `tests/data/features/test_key_forms.py`, `tests/client/onnx/test_values.py` and
   `tests/upgrade/test_member_messages.py`.
+
+## Why the rest stays open
+
+- **A table with both `㈱山田` and `(株)山田` has no fix** while members of 0.5.0 train. They give the two cells different buckets, so a key that joins them contradicts those members in one of the two.
+- **A table with only `㈱`** could compose `(株)` back to that character. That was rejected without a run: the spec would list characters of hidden names, and ONNX would need a replacement of substrings.

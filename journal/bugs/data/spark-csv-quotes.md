@@ -17,3 +17,11 @@
   next quote, the end of the file or the limit of a quoted row.
 - **Test:** `tests/data/csv/test_writer_dialects.py`.
 - **Cost:** Not measured.
+
+## Doubled quotes beside doubled backslashes (open)
+
+- **No reading is right for both writers.** Python's `csv` with an `escapechar` writes the same bytes for `a\b` that RFC 4180 has for `a\\b`.
+- **Failed attempt:** treat such a file as ambiguous, as one without doubled quotes is. That refused 200 of 200 valid files whose JSON column has a Windows path, all of which are read exactly now.
+  Release 0.5.0 documents that it reads them, and a member would lose the whole file for one category's spelling.
+- **Done instead:** a warning names the file, the column and `csv.escape`, if a read column has backslashes only in pairs. That is no fix.
+- **Tests:** `test_backslashes_beside_doubled_quotes_are_named_until_escape_is_set`, and `tests/known_issues/test_csv_backslashes.py`.

@@ -49,6 +49,10 @@ Those seeds tuned the rule. On seeds 201 to 215, which did not, **the gain is sm
 version, instead of three, and the worst has .8059 instead of .8043. Both show the second cause, and one of them had not lost before. The members' shared scores would show that cause a round later,
 but hostile members could then force rejections, so it was not built.
 
+**Failed attempt: dividing a frequent fraud row between the parts.** It removes the loss: on seeds 201 to 210, the default job's worst was .002 below its control, against .012 and .016 in two seeds without it.
+But a table cannot show whether members hold that row. With a burst of equal rows that only the table has, as a fifth of its fraud, the job learned the burst from the reference. Its score then exceeded over 99% of the
+legitimate rows instead of 35% to 47%, and the recorded AUC was .74 instead of .58 to .62 (five seeds). A wrong figure is worse than the loss, so it was not kept.
+
 **Tests.** `test_clipping_costs_little_auc_with_frequent_rows_in_one_grid_cell` again limits each of seeds 0 to 4. `tests/known_issues/test_frequent_fraud_row.py` has the second cause.
 
 **Cost.** In one of eight pairs of jobs, a new pattern's recall fell from .60 to .57. The three window tables have more validation fraud rows, so the rule does not apply to them.

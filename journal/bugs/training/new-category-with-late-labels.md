@@ -26,3 +26,5 @@
   0.03 s for `bank_pilot`. None of those tables has a finding. With recent values, the last version has two more scoring passes. A value
   that truly changes the newest rows' alert rate threefold delays the promotion until it is no longer recent.
 - **Tests:** `tests/client/jobs/test_recent_values.py`, and `test_recent_values_are_found_if_they_change_their_rows_alert_rate` and the two after it.
+- **Failed attempt, for a first job without a timestamp:** taking the days from the members' findings. With dated files, a member reported nothing for a new column, as for one of the night or of a channel,
+  because it reports fewer missing values only if the table has almost none present. A new finding would need every guard of [the client's check](../client/steady-values-look-recent.md) again, and for a category it would send hashes of a member's values. It was not built.
