@@ -5,12 +5,15 @@ from functools import partial
 import numpy as np
 import pytest
 
+from fedauc.masking.codec import UpdateCodec
+from fedauc.masking.streams import KEY_BYTES, KeyPair, MaskStream
+from fedauc.training.contract.masked_payload import Masker, admit_leader_payload
 from fedauc.training.contract.settings import TrainingSettings
 from testing.category_tables import create_shop_table
 from testing.in_process import run_rounds
 from testing.window_bank import WindowBank
 from tests.data.support import fit_holdout
-from tests.training.support import create_consortium
+from tests.training.support import UPDATE, create_consortium
 
 expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
@@ -39,3 +42,16 @@ def test_customers_with_ten_rows_under_an_unknown_name_get_no_weights(tmp_path):
     table = table.append_column("kunde", table["merchant"])
     features = fit_holdout(tmp_path, table).spec.features
     assert "kunde" not in [item.column for item in features if getattr(item, "bucket_count", 0)]
+
+
+@expect_failure(reason="the masks hide an update from each holder, but not from both")
+def test_leader_with_the_helpers_secret_cannot_read_an_update():
+    draw_secret = np.random.default_rng(0).bytes
+    helper_keys, codec = KeyPair(draw_secret(KEY_BYTES)), UpdateCodec(3, (10.0, 10.0))
+    masker = Masker(helper_keys.public_key, 0, draw_secret)
+    data = masker.mask_for_leader(UPDATE, 0, codec.gradient_norms)
+    payload = admit_leader_payload(data, 0, codec.encoded_length, helper_keys.public_key)
+    stream = MaskStream(helper_keys.derive_mask_key(payload.header[-KEY_BYTES:], 0))
+    values = payload.share.get_gradient(0) - stream.expand_gradient_mask(0, 0, codec.encoded_length)
+    expected = UPDATE.encode_gradients(codec, 0)[0]
+    assert values.view(np.int32) != pytest.approx(expected, abs=1)

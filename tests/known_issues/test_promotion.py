@@ -1,8 +1,9 @@
 import numpy as np
 import pytest
 
-from benchmarks.quality.member_auc_falls import run_trial
+from benchmarks.quality.member_auc_falls import draw_entries, run_trial
 from fedauc.client.jobs.recent_values import list_recent_findings
+from fedauc.rounds.policy.member_agreement import find_member_auc_fall
 from fedauc.rounds.policy.model_comparison import MAX_AUC_LOSS
 from fedauc.rounds.state.member_evidence import estimate_member_auc
 from fedauc.training.contract.settings import TrainingSettings
@@ -50,3 +51,12 @@ def test_column_of_the_last_rows_of_a_first_table_without_a_timestamp_is_measure
     values = np.where(np.arange(14_000) < 13_000, np.nan, np.arange(14_000) % 50)
     table = set_column(create_table(0, 14_000), "new", values)
     assert list_recent_findings(read_table(tmp_path, table), None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one round's scores are too few")
+def test_short_job_is_not_refused_for_members_rows_that_are_harder_by_the_tolerance():
+    """A job of three rounds has one version with usable scores."""
+    generator = np.random.default_rng(0)
+    for _ in range(400):
+        old, new = (draw_entries(auc, 2000, generator) for auc in (0.83, 0.83 - MAX_AUC_LOSS))
+        assert find_member_auc_fall([old], [new]) is None

@@ -7,6 +7,7 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.training.contract.payload import LocalUpdate
 from fedauc.training.engine import TrainingEngine
+from fedauc.training.holdout.parts import LabelledRows
 from fedauc.training.member.local import create_local_trainer
 from testing.aggregation import InProcessEpoch
 from testing.in_process import Consortium
@@ -42,6 +43,12 @@ def create_consortium(row_counts=ROW_COUNTS):
         np.arange(len(features)) < 300,
         continuous_inputs=tuple(range(INPUT_WIDTH)),
     )
+
+
+def create_reference(fraud_rows, legitimate_rows):
+    features = np.concatenate([fraud_rows, legitimate_rows])
+    labels = np.arange(len(features)) < len(fraud_rows)
+    return LabelledRows(features, labels, np.random.PCG64(1).random_raw(len(features)))
 
 
 class Job:
