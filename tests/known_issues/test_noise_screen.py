@@ -2,15 +2,10 @@
 
 from functools import partial
 
-import msgspec
-import numpy as np
 import pytest
 
-from fedauc.screening.leader import ScreeningState
+from tests.screening.seeded_cases import measure_unit_weight
 from tests.screening.synthetic_rounds import (
-    MEMBER_COUNT,
-    OFFSET,
-    PARAMETER_COUNT,
     create_rounds,
     draw_noise,
     measure_lasting_noise,
@@ -31,17 +26,13 @@ def test_noise_of_the_second_round_is_evidence():
 
 @expect_warmup_failure
 def test_lasting_noise_of_twelve_members_loses_nearly_all_of_its_weight(monkeypatch):
-    """Other seeds pass in tests/screening/test_penalty_recovery.py."""
-    assert measure_lasting_noise(12, 3, monkeypatch)[:12].mean() < 1 / 8
+    for seed in range(100):
+        assert measure_lasting_noise(12, seed, monkeypatch)[:12].mean() < 1 / 8
 
 
 @expect_failure(reason="its lasting offset per row is as large as a coalition's noise")
-def test_large_unusual_member_is_not_blamed_for_the_error_of_the_reference():
-    for seed in range(4):
-        rounds = create_rounds(seed, gradients=False, reference=False)
-        rounds.class_weights[0], rounds.sampling_errors[0] = (1200, 0), 0.1
-        offsets = np.zeros((MEMBER_COUNT, 2, PARAMETER_COUNT))
-        offsets[0, 0] = OFFSET / 3
-        state = ScreeningState(noise_limit=0.12, missed_ratio=3)
-        rounds.restore_state(msgspec.msgpack.encode(state))
-        assert rounds.compute_mean_multipliers(12, common_offset=offsets)[0] > 7 / 8
+@pytest.mark.parametrize("arguments", [(0.12, 3, 12), (0.2, 1.5, 6)], ids=["above", "below"])
+def test_large_unusual_member_is_not_blamed_for_the_error_of_the_reference(arguments):
+    """The sum's excess is above or below that error."""
+    for seed in range(100):
+        assert measure_unit_weight(seed, *arguments) > 7 / 8
