@@ -1,4 +1,6 @@
-"""What row clipping and sum noise cost a whole default job."""
+"""What row clipping and sum noise cost a default job, and its network."""
+
+from functools import partial
 
 import pytest
 
@@ -15,3 +17,11 @@ def test_noise_costs_a_boosted_job_little_auc_with_250_fixed_prices(tmp_path, mo
         for sum_noise in (0, 1)
     )
     assert expected - actual < 0.005
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a noisy descent is slow")
+def test_noise_costs_the_network_little_auc_with_250_fixed_prices(tmp_path, monkeypatch):
+    monkeypatch.setattr(table_jobs, "PRICE_COUNT", 250)
+    for seed in range(1, 9):
+        draw_rows = partial(table_jobs.draw_price_rows, share_seed=seed)
+        assert table_jobs.measure_clipping_loss(tmp_path, draw_rows, seed) < table_jobs.MAX_AUC_LOSS

@@ -5,7 +5,9 @@ from functools import partial
 import pytest
 
 from fedauc.screening.interface import LEAVES
+from testing.boosted_jobs import create_rule_consortium
 from tests.screening import seeded_cases
+from tests.screening.boosting_stages import HOSTILE_MEMBERS, ROW_COUNTS, get_multipliers, run_stage
 from tests.screening.coalition_offsets import (
     STEP_DEVIATION,
     draw_intermittent_offsets,
@@ -61,3 +63,14 @@ def test_intermittent_offset_of_a_large_set_is_bounded_in_the_leaves():
     for seed in SEEDS:
         _, (_, summed) = screen_rounds(seed, draw_intermittent_offsets, LEAVES, hostile_share=0.3)
         assert 2 * summed < STEP_DEVIATION
+
+
+@expect_failure(reason="the step rows' sampling error hides noise of this strength")
+def test_small_set_that_adds_weak_noise_loses_most_of_its_weight():
+    consortium, attacks = (
+        create_rule_consortium(ROW_COUNTS),
+        ["shared_noise@0.1", "count_inflation"],
+    )
+    for seed in range(10):
+        multipliers = get_multipliers(run_stage(consortium, attacks, seed=seed))
+        assert multipliers[:12, HOSTILE_MEMBERS].mean() < 0.15

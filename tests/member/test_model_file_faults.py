@@ -1,6 +1,5 @@
 """A member's model file through faults of a running cluster."""
 
-import shutil
 import signal
 import time
 from contextlib import ExitStack, suppress
@@ -11,6 +10,7 @@ import pytest
 from fedauc.api import FedaucError, load_model
 from fedauc.deployment.config import load_member_config, save_config
 from fedauc.simulation.cluster.local_cluster import reserve_port
+from testing.live_directory import copy_live_directory
 from tests.coordinator.live_cluster import get_member_model, run_cluster, run_members
 from tests.support import wait_until
 
@@ -56,9 +56,7 @@ def test_member_that_reaches_only_a_deposed_leader_keeps_the_newer_promotion(clu
         stack.callback(cluster.processes[leader_id].send_signal, signal.SIGCONT)
         cluster.client.promote_version(3)
         directory = tmp_path / "members" / MEMBER_NAME
-        shutil.copytree(
-            wait_for_model(cluster, 3).parent, directory, ignore=shutil.ignore_patterns(".*")
-        )
+        copy_live_directory(wait_for_model(cluster, 3).parent, directory)
         config, closed_port = load_member_config(directory), reserve_port(stack)
         for replica_id in set(range(3)) - {leader_id}:
             address = config.replicas[replica_id]

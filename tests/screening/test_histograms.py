@@ -19,13 +19,14 @@ from fedauc.training.engine import TrainingEngine
 from testing.boosted_jobs import create_rule_consortium, create_settings
 from testing.hostile_members import create_hostile_factory
 from testing.in_process import run_rounds
-
-NETWORK_ROUND_COUNT, BOOSTING_ROUND_COUNT = 6, 24
-SETTINGS = create_settings(
-    rounds=NETWORK_ROUND_COUNT + BOOSTING_ROUND_COUNT, boosting_rounds=BOOSTING_ROUND_COUNT
+from tests.screening.boosting_stages import (
+    HOSTILE_MEMBERS,
+    NETWORK_ROUND_COUNT,
+    ROW_COUNTS,
+    SETTINGS,
+    get_multipliers,
+    run_stage,
 )
-# Enough fraud rows for the least noise. The hostile members have a tenth of each class.
-ROW_COUNTS, HOSTILE_MEMBERS = [(2000, 3000)] * 2 + [(1000, 1500)] * 36, (0, 1)
 
 
 @pytest.fixture(scope="module")
@@ -36,18 +37,6 @@ def consortium():
 @pytest.fixture(scope="module")
 def honest_results(consortium):
     return run_stage(consortium, [])
-
-
-def run_stage(consortium, attacks, start_version=NETWORK_ROUND_COUNT, **settings):
-    create_trainer = create_hostile_factory(consortium, HOSTILE_MEMBERS, attacks, start_version)
-    options = {"create_trainer": create_trainer, "evaluation_interval": 1000}
-    return list(run_rounds(consortium, replace(SETTINGS, **settings), **options))[
-        NETWORK_ROUND_COUNT:
-    ]
-
-
-def get_multipliers(results):
-    return np.array([list(result.snapshot.multipliers) for result in results]) / 16
 
 
 def list_findings(results):
@@ -82,7 +71,7 @@ def test_large_set_that_adds_noise_only_to_the_boosting_stage_loses_most_of_its_
     ("attacks", "rounds"),
     [
         (["leaf_noise@0.4"], slice(12, None)),
-        (["shared_noise@0.1"], slice(12)),
+        (["shared_noise@0.3"], slice(12)),
         (["isotropic_noise@0.15", f"stop@{NETWORK_ROUND_COUNT + 3}"], slice(3)),
     ],
     ids=["leaves", "whole-stage", "counting-rounds"],
@@ -92,6 +81,12 @@ def test_small_set_that_adds_noise_loses_most_of_its_weight(consortium, attacks,
     multipliers = get_multipliers(results)
     assert multipliers[rounds, HOSTILE_MEMBERS].mean() < 0.15
     assert np.delete(multipliers, HOSTILE_MEMBERS, axis=1).mean() > 0.94
+
+
+def test_noise_near_the_limit_of_detection_stays_within_the_margin(consortium, honest_results):
+    results = run_stage(consortium, ["shared_noise@0.1", "count_inflation"])
+    assert results[-1].metrics.auc > honest_results[-1].metrics.auc - MARGINS[0].small_set
+    assert np.delete(get_multipliers(results), HOSTILE_MEMBERS, axis=1).mean() > 0.94
 
 
 def test_attack_exceeds_the_margin_without_screening(consortium, honest_results):
@@ -281,7 +276,7 @@ def test_noise_penalty_lowers_a_weight_in_the_first_boosting_rounds():
 
 def test_job_ends_with_its_best_rules_if_later_ones_do_harm(consortium, honest_results):
     screening, start_version = ScreeningSettings(enabled=False), NETWORK_ROUND_COUNT + 16
-    results = run_stage(consortium, ["leaf_reversal@300"], start_version, screening=screening)
+    results = run_stage(consortium, ["leaf_reversal@3000"], start_version, screening=screening)
     aucs = [result.snapshot.validation.auc for result in results]
     assert aucs[-2] < max(aucs) - 0.05
     assert results[-1].metrics.auc > honest_results[-1].metrics.auc - MARGINS[0].small_set

@@ -20,7 +20,7 @@ GRID_ROWS = np.float32(
 CANDIDATE_ROWS = np.float32(GRID_ROWS + FREQUENT_ROW - np.rint(FREQUENT_ROW))
 
 
-def estimate_frequent_row(copy_count):
+def estimate_frequent_row(copy_count, seed=0):
     """Return the entry of `CANDIDATE_ROWS` that best explains the sums beside the held-out rows."""
     consortium, generator = create_consortium([(600, 600)] * 3), np.random.default_rng(0)
     for rows in [consortium.holdout_features, *(r for m in consortium.members for r in m[:2])]:
@@ -29,7 +29,7 @@ def estimate_frequent_row(copy_count):
     consortium.members[0].positive[:copy_count] = FREQUENT_ROW
     holdout_rows = consortium.holdout_features[consortium.holdout_labels]
     model, errors = create_model(PERCEPTRON, INPUT_WIDTH, CONTINUOUS_INPUTS, ()), 0
-    settings = TrainingSettings(model=PERCEPTRON, rounds=6)
+    settings = TrainingSettings(model=PERCEPTRON, rounds=6, seed=seed)
     for previous, result in pairwise(run_rounds(consortium, settings)):
         broadcast = decode_broadcast(previous.snapshot.broadcast)
         compute_gradient = partial(compute_class_gradient, model, broadcast, 0)

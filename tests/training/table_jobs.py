@@ -29,9 +29,9 @@ def draw_grid_cell_rows(generator, row_count, is_fraud, member_index=None):
     return rows
 
 
-def draw_price_rows(generator, row_count, is_fraud, member_index=None):
+def draw_price_rows(generator, row_count, is_fraud, member_index=None, share_seed=0):
     """Return a fixed price and a flag. Each class has its own random shares of the prices."""
-    price_shares = np.random.default_rng(0).dirichlet(np.full(PRICE_COUNT, 0.4), 2)
+    price_shares = np.random.default_rng(share_seed).dirichlet(np.full(PRICE_COUNT, 0.4), 2)
     prices = 0.99 + generator.choice(PRICE_COUNT, row_count, p=price_shares[int(is_fraud)])
     return np.c_[prices, generator.random(row_count) < (0.6 if is_fraud else 0.3)]
 
@@ -58,11 +58,15 @@ def run_job(data_directory, draw_class_rows, member_count=MEMBER_COUNT, id_colum
         return list(run_rounds(consortium, settings, evaluation_interval=1000))
 
 
-def measure_clipping_loss(data_directory, draw_class_rows, seed=0):
-    """Return what the network stage's row clipping and noise cost."""
+def measure_network_aucs(data_directory, draw_class_rows, seed=0):
+    """Return the network's AUC without and with row clipping and noise."""
     options = {"boosting_rounds": 0, "seed": seed}
-    expected, actual = (
+    return [
         run_job(data_directory, draw_class_rows, sum_noise=sum_noise, **options)[-1].metrics.auc
         for sum_noise in (0, 1)
-    )
+    ]
+
+
+def measure_clipping_loss(data_directory, draw_class_rows, seed=0):
+    expected, actual = measure_network_aucs(data_directory, draw_class_rows, seed)
     return expected - actual

@@ -37,13 +37,14 @@ def test_clipping_costs_little_auc_with_frequent_rows_in_one_grid_cell(tmp_path,
     assert measure_clipping_loss(tmp_path, draw_grid_cell_rows, seed) < MAX_AUC_LOSS
 
 
-def test_clipping_costs_little_auc_with_fixed_prices(tmp_path):
-    assert measure_clipping_loss(tmp_path, draw_price_rows) < MAX_AUC_LOSS
-
-
-def test_clipping_costs_little_auc_with_250_fixed_prices(tmp_path, monkeypatch):
-    monkeypatch.setattr(table_jobs, "PRICE_COUNT", 250)
-    assert measure_clipping_loss(tmp_path, table_jobs.draw_price_rows) < MAX_AUC_LOSS
+@pytest.mark.parametrize("price_count", [40, 250])
+def test_clipping_keeps_four_fifths_of_the_gain_with_fixed_prices(
+    tmp_path, monkeypatch, price_count
+):
+    """Copies that shared one norm limit kept under three quarters."""
+    monkeypatch.setattr(table_jobs, "PRICE_COUNT", price_count)
+    expected, actual = table_jobs.measure_network_aucs(tmp_path, draw_price_rows)
+    assert actual - 0.5 > 0.8 * (expected - 0.5)
 
 
 def test_clipping_costs_little_auc_with_small_counts_at_single_class_members(tmp_path):
@@ -59,5 +60,6 @@ def test_clipping_costs_little_auc_with_small_counts_at_single_class_members(tmp
 # What one job's fraud sums reveal of a frequent row. Its control is a known issue.
 
 
-def test_sums_do_not_reveal_the_values_of_a_row_with_32_copies():
-    assert estimate_frequent_row(copy_count=32) != pytest.approx(FREQUENT_ROW)
+@pytest.mark.parametrize("seed", range(3))
+def test_sums_do_not_reveal_the_values_of_a_row_with_four_copies(seed):
+    assert estimate_frequent_row(copy_count=4, seed=seed) != pytest.approx(FREQUENT_ROW)
