@@ -26,7 +26,7 @@ def test_noise_of_the_second_round_is_evidence():
 
 @expect_warmup_failure
 def test_lasting_noise_of_twelve_members_loses_nearly_all_of_its_weight(monkeypatch):
-    for seed in range(100):
+    for seed in range(400):
         assert measure_lasting_noise(12, seed, monkeypatch)[:12].mean() < 1 / 8
 
 
