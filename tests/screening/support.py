@@ -85,6 +85,11 @@ def count_findings(results, action, reason=None):
     )
 
 
+def collect_findings(results):
+    findings = (finding for result in results for finding in result.snapshot.findings)
+    return {(finding.member_index, finding.reason.partition(":")[0]) for finding in findings}
+
+
 GOAL = 0.005
 FALSE_PATTERNS = ["separate_patterns@0.15", "count_inflation"]
 SHARED_NOISE = ["shared_noise", "count_inflation"]

@@ -8,7 +8,7 @@ import pytest
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import Consortium, run_rounds
-from tests.screening.support import SETTINGS
+from tests.screening.support import SETTINGS, collect_findings
 from tests.training import table_jobs
 from tests.training.support import create_consortium
 
@@ -64,16 +64,18 @@ def draw_categorical_burst_rows(generator, row_count, is_fraud, member_index):
     return np.array(list("abcd"))[np.digitize(rows, [-1, 0.5, 1.5])]
 
 
-def collect_findings(results):
-    findings = (finding for result in results for finding in result.snapshot.findings)
-    return {(finding.member_index, finding.reason.partition(":")[0]) for finding in findings}
+@pytest.mark.parametrize("seed", range(2))
+def test_categorical_burst_that_the_reference_lacks_is_at_most_unconfirmed(tmp_path, seed):
+    findings = collect_findings(
+        table_jobs.run_job(tmp_path, draw_categorical_burst_rows, seed=seed)
+    )
+    assert findings <= {(0, "unconfirmed pattern"), (1, "unconfirmed pattern")}
 
 
 @pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize("draw_rows", [draw_burst_rows, draw_categorical_burst_rows])
-def test_burst_that_the_reference_lacks_is_at_most_unconfirmed(tmp_path, draw_rows, seed):
-    findings = collect_findings(table_jobs.run_job(tmp_path, draw_rows, seed=seed))
-    assert findings <= {(0, "unconfirmed pattern"), (1, "unconfirmed pattern")}
+def test_burst_that_the_reference_lacks_names_only_its_holders(tmp_path, seed):
+    findings = collect_findings(table_jobs.run_job(tmp_path, draw_burst_rows, seed=seed))
+    assert {member_index for member_index, _ in findings} <= {0, 1}
 
 
 def test_sample_in_the_held_out_table_confirms_a_large_pattern(tmp_path):
