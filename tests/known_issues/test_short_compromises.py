@@ -11,7 +11,7 @@ from fedauc.trees.columns import list_plain_inputs
 from fedauc.trees.selection import finish_ensemble
 from testing.boosting import run_boosting
 
-MERCHANT_COUNT, ROW_COUNT, STEP_ROW_COUNT = 4000, 20_000, 1000
+MERCHANT_COUNT, ROW_COUNT, STEP_ROW_COUNT = 4000, 10_000, 1000
 
 
 def draw_rows(generator, first_merchant=None):
@@ -24,16 +24,20 @@ def draw_rows(generator, first_merchant=None):
     return np.float32(np.c_[amounts, merchants * LOOKUP_INPUT_UNIT])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like a short window")
-def test_fraud_rates_of_ended_compromises_cost_no_auc():
+def measure_auc(seed, has_lookup_weights):
     """The step rows have 30% of the members' compromised merchants, and the test rows none."""
-    generator, features = np.random.default_rng(0), list_plain_inputs(2, [(1, MERCHANT_COUNT)])
+    generator, features = np.random.default_rng(seed), list_plain_inputs(2, [(1, MERCHANT_COUNT)])
     class_rows, test_rows = ([draw_rows(generator, i), draw_rows(generator)] for i in (0, 400))
     class_rows[0][:STEP_ROW_COUNT] = draw_rows(generator, 140)[:STEP_ROW_COUNT]
-    scores, aucs = np.zeros((2, ROW_COUNT), np.float32), []
-    for has_lookup_weights in True, False:  # With them, the rules drop such rates.
-        options = {"step_row_count": STEP_ROW_COUNT, "has_lookup_weights": has_lookup_weights}
-        *_, last = islice(run_boosting(features, class_rows, scores, **options), 15)
-        ensemble = finish_ensemble(last.ensemble, None, None)
-        aucs.append(compute_metrics(*map(ensemble.compute_scores, test_rows, scores)).auc)
-    assert aucs[1] > aucs[0] - 0.002
+    scores = np.zeros((2, ROW_COUNT), np.float32)
+    options = {"step_row_count": STEP_ROW_COUNT, "has_lookup_weights": has_lookup_weights}
+    *_, last = islice(run_boosting(features, class_rows, scores, **options), 15)
+    ensemble = finish_ensemble(last.ensemble, None, None)
+    return compute_metrics(*map(ensemble.compute_scores, test_rows, scores)).auc
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like a short window")
+def test_fraud_rates_of_ended_compromises_cost_no_auc():
+    """Beside lookup weights, the rules drop such rates."""
+    losses = [measure_auc(seed, True) - measure_auc(seed, False) for seed in range(4)]
+    assert np.mean(losses) < 0.002

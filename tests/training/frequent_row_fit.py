@@ -22,7 +22,7 @@ CANDIDATE_ROWS = np.float32(GRID_ROWS + FREQUENT_ROW - np.rint(FREQUENT_ROW))
 
 def estimate_frequent_row(copy_count, seed=0):
     """Return the entry of `CANDIDATE_ROWS` that best explains the sums beside the held-out rows."""
-    consortium, generator = create_consortium([(600, 600)] * 3), np.random.default_rng(0)
+    consortium, generator = create_consortium([(600, 600)] * 3, 1 + seed), np.random.default_rng(0)
     for rows in [consortium.holdout_features, *(r for m in consortium.members for r in m[:2])]:
         rows[:, INDICATOR_INPUTS] = np.eye(3)[rows[:, INDICATOR_INPUTS].argmax(axis=1)]
     consortium.continuous_inputs = CONTINUOUS_INPUTS

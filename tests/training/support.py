@@ -26,8 +26,8 @@ def draw_rows(generator, row_count, is_positive):
     return rows
 
 
-def create_consortium(row_counts=ROW_COUNTS):
-    generator = np.random.default_rng(1)
+def create_consortium(row_counts=ROW_COUNTS, seed=1):
+    generator = np.random.default_rng(seed)
     members = [
         MemberRows(
             draw_rows(generator, positive, True),

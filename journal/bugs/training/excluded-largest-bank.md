@@ -11,4 +11,5 @@
 - **Attempt.** A stage that inherits nothing restored that job: .9456 on the validation rows in round 74, against .9315. It was not adopted, because every member that the network stage
   has found hostile would return with its whole weight.
 - **Attempt.** [More damping after a fall](grid-cell-loss-depends-on-the-seed.md) changed four networks of this table by -.006 to +.003, so it does not apply to such jobs.
-- **Test.** None. No seed is known to show it on later code, and a job takes minutes.
+- **Test.** None. No seed is known to show it on later code, and a job takes minutes. Two `instant_scams` jobs of 30 members and 100,000 rows did not, at 476015ae: a bank with 14% of the fraud rows
+  had no weight in five rounds of one, and regained it before the boosting stage. Nor did six tables of normal rows whose reference had drifted, or had too few of the largest bank's rows.
