@@ -1,8 +1,9 @@
-"""The sums have a bank's fraud rows, but lack its legitimate rows."""
+"""The sums have one class of a bank's rows, but lack the other."""
 
 from functools import partial
 from itertools import islice
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -13,7 +14,7 @@ from tests.training.support import create_reference
 from tests.trees.one_sided_bank import NETWORK_ROUND_COUNT, SELECTORS, SETTINGS, create_consortium
 from tests.trees.support import draw_shifted_classes
 
-BANK_INDEX, LEGITIMATE_INDEX = 4, 1
+BANK_INDEX, FRAUD_INDEX, LEGITIMATE_INDEX = 4, 0, 1
 DEPARTURE_VERSION, LAST_VERSION = 11, 20
 MAX_AUC_LOSS = 0.002  # As in tests/trees/test_missing_rows.py.
 
@@ -52,3 +53,14 @@ def test_rules_do_not_learn_that_a_bank_is_no_member_from_two_columns():
     del consortium.members[BANK_INDEX]
     aucs = [result.metrics.auc for result in islice(run_rounds(consortium, SETTINGS), LAST_VERSION)]
     assert min(aucs[NETWORK_ROUND_COUNT:]) > aucs[NETWORK_ROUND_COUNT - 1] - MAX_AUC_LOSS
+
+
+@expect_failure(reason="the cells of its fraud rows are not always recognized as empty")
+def test_rules_do_not_learn_that_the_holder_of_some_fraud_rows_is_no_member():
+    consortium = create_consortium(FRAUD_INDEX, SELECTORS["interval"])
+    del consortium.members[BANK_INDEX]
+    for seed in range(50, 110):
+        consortium.holdout_features = np.concatenate(draw_shifted_classes(seed, (6000, 12_000)))
+        results = islice(run_rounds(consortium, replace(SETTINGS, seed=seed)), LAST_VERSION)
+        aucs = [result.metrics.auc for result in results]
+        assert min(aucs[NETWORK_ROUND_COUNT:]) > aucs[NETWORK_ROUND_COUNT - 1] - MAX_AUC_LOSS

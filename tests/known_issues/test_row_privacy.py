@@ -60,7 +60,7 @@ def test_sums_of_30_jobs_do_not_identify_an_outlier_among_20_candidates():
 @expect_failure(reason="the noise is sized for one transaction")
 @pytest.mark.parametrize("copy_count", [32, 200])
 def test_sums_do_not_reveal_the_values_of_a_frequent_row(copy_count):
-    for seed in range(30):
+    for seed in range(100):
         assert estimate_frequent_row(copy_count, seed) != pytest.approx(FREQUENT_ROW)
 
 
