@@ -74,6 +74,6 @@ suspect, were not the cause. There were three:
 
 Followers and members are now flat. The leader still gains about 25 kB a day in this benchmark, which was not traced. The likely cause is fragmentation
 by the requests that decode all jobs. With default caches and without such requests, a leader had 119.8, 118.6, 118.5 and 119.1 MB after each 40 jobs,
-and 600 connections added no live bytes. The single arena's effect on a round's time was not measured.
+and 600 connections added no live bytes. [A later trace](../bugs/coordinator/leader-grows-with-its-history.md) found no leak. The single arena's effect on a round's time was not measured.
 
 On three real disks of 100 MiB (tmpfs), an endless job failed with 16 MB free on each. After another program had taken every byte, all three replicas started, elected a leader, exported a version and erased.
