@@ -12,7 +12,7 @@ with one run each. A follower's was flat up to day 220, where I compared it.
 | Allocated from `malloc` | 2 | 3 |
 
 - `tracemalloc` over 90 jobs found no leak. Only the active segment's headers grow, by 8.5 kB per job, and they are released with their segment.
-- Over half of the growth is free memory that the next job's end releases. One listing of 200, 400 and 838 cancelled jobs left 0.9, 1.7 and 2.9 MB of it, four to five times the
+- About half of the growth is free memory that the next job's end releases. One listing of 200, 400 and 838 cancelled jobs left 0.9, 1.7 and 2.9 MB of it, four to five times the
   response. The daily `job report` and `export` fetch that list to select one job. A page has at most 4 MiB, which bounds this part.
 - The remaining 7 to 10 kB are neither allocated nor released by `malloc_trim`. They were not traced.
 
