@@ -1,7 +1,7 @@
 # The fault check of 0.6
 
 An independent model tester recorded what clients sent and received while faults happened, on the unchanged programs as separate processes on one overloaded machine. Its checker imports nothing of fedauc,
-replays the log by the manual's rules, and detected 14 of 14 falsified records. The code changed between the runs.
+replays the log by the manual's rules, and detected 14 of 14 falsified records. The code changed between the runs, and an error of the harness ended one run's faults of replicas early.
 
 ## What held
 
@@ -14,8 +14,8 @@ replays the log by the manual's rules, and detected 14 of 14 falsified records. 
 | Two of 11 simulated months | Each member renews its key monthly, during crashes, sealing and both kinds of restore | No member is locked out |
 | One rollback of two replicas | The third returns with the lost versions | The cluster stops. That replica keeps them, and a restore from it returns them |
 
-- Without a pause between jobs, 9 of 64 copies failed `fedauc verify`, some of them from damaged or recovering replicas. Every model that the others exported was the committed one.
-- Two evaluations failed because the leader and a member crashed together after the sum was announced. The manual says so.
+- Without a pause between jobs, 9 of the first four runs' 64 copies failed `fedauc verify`, some of them from damaged or recovering replicas. Every model that the others exported was the committed one.
+- Nine evaluations failed because their members differed by one from those of a sum without a result, as when the leader and a member crash together. The manual says so.
 - The checker once reported members that went back. It had sorted their records by their own clocks, which jumped. In the log's order there is no violation.
 
 ## What broke
