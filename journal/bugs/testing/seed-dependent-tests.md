@@ -29,6 +29,12 @@ A rate counts the streams on which the old test passed.
 Two tests had only a weak control, so their attacks are now stronger, with the same limits:
 `test_inputs_that_the_reference_lacks_are_no_evidence` (1 of 5) and `test_job_ends_with_its_best_rules_if_later_ones_do_harm` (1 of 3).
 
+The successors of the tests on whole stages, prices and four copies passed on six streams, and those on simulated rounds on five.
+The test of a burst's holders was not run again on other streams.
+
+Of 27 older expected failures on screening and training, 23 failed on all of three streams. The other four now try more seeds:
+both of `test_histogram_screen.py`, that of a small set's recall, and that of a frequent fraud row, which had only the seed 202.
+
 **Fixed prices.** The noise slows the descent, and the stopping rule then ends it. On the worst table, the network had .697 after 35 rounds and .725 after 100, against .733 without noise.
 Without screening it had .694, so that is not the cause. With rules, the job had .839 against .856. A later stop was not tried, because it lengthens every small job.
 
@@ -47,10 +53,11 @@ The other cases in `tests/screening`, `tests/trees` and `tests/training/quality`
 | `test_copies_of_the_reference_fraud_rows_cost_little_auc` | 1 of 3 | .0115; .01 |
 | `test_honest_holder_of_a_new_pattern_keeps_half_of_its_weight`, if slow | 2 of 3 | 6/16; 8/16 |
 | `test_job_finishes_if_its_dominant_holder_has_a_new_fraud_pattern` | 2 of 3 | A gain of .027 over its first version; .05 |
-| `test_large_set_that_adds_noise_only_to_the_boosting_stage_loses_most_of_its_weight` | 2 of 3 | .16; .125 |
-| `test_unusual_members_with_little_effect_keep_their_whole_weight` | 3 of 4 | 1/16 in some round; 1 |
+| `test_large_set_that_adds_noise_only_to_the_boosting_stage_loses_most_of_its_weight` | 3 of 5 | **.47**; .125 |
+| `test_unusual_members_with_little_effect_keep_their_whole_weight` | 10 of 11 | 1/16 in one round of 60; 1 |
 | `test_mean_loss_to_shared_noise_meets_the_goal` | 2 of 3 | .0052; .005 |
 | `test_members_with_false_patterns_lose_most_of_their_weight_with_other_seeds` | 2 of 3 | .507; .5 |
 | `test_noise_in_the_cells_spends_the_budget` | 11 of 12 cases | .52; .5 |
-| `test_small_relative_error_of_the_fraud_sums_has_a_bounded_effect[leaves]` | 1 of 3 | .107; .1 |
+| `test_small_relative_error_of_the_fraud_sums_has_a_bounded_effect` | 6 of 9 cases | .107; .1 |
 | `test_net_offset_is_bounded_for_any_division_among_members`, for a large set's padding in the leaves | 3 of 4 | .0102; .01. It held on 60 further seeds |
+| `test_scores_of_the_pattern_do_not_oscillate_in_a_warm_start`, in `tests/training/leader` | 12 of 15 cases | Not traced |
