@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
@@ -158,6 +159,30 @@ def test_model_is_compared_with_a_column_of_scores(scored, source):
     assert comparison.all_rows.second.auc.value == pytest.approx(roc_auc_score(LABELS, OWN_SCORES))
     swapped = compare_models("column:own_score", model, source)
     assert (swapped.first, swapped.second) == (comparison.second, comparison.first)
+
+
+@pytest.mark.parametrize("is_csv", [False, True])
+@pytest.mark.parametrize(
+    ("offset", "convert", "cell_type"),
+    [
+        (2**53 - 200, int, pa.int64()),
+        (2**62, int, pa.int64()),
+        (-(2**63), int, pa.int64()),
+        (2**64 - 500, int, pa.uint64()),
+        (10**37, Decimal, pa.decimal128(38, 0)),
+        (2**62, "{:,}.5".format, pa.string()),
+    ],
+)
+def test_own_scores_that_float64_rounds_keep_their_order(
+    scored, tmp_path, offset, convert, cell_type, is_csv
+):
+    ranks = OWN_SCORES.argsort().argsort() // 7
+    cells = pa.array([convert(offset + rank) for rank in ranks.tolist()], cell_type)
+    source = set_column(BANK_TABLE, "own_score", cells)
+    if is_csv:
+        pa.csv.write_csv(source, source := tmp_path / "table.csv")
+    comparison = compare_models(scored[0], "column:own_score", source, all_rows=True)
+    assert comparison.second.auc.value == pytest.approx(roc_auc_score(LABELS, ranks), abs=1e-9)
 
 
 @pytest.mark.parametrize(

@@ -1,15 +1,21 @@
 """Reads the columns that only an evaluation uses: segments, weights and a bank's own scores."""
 
+from decimal import Decimal, InvalidOperation
+from typing import Any
+
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedauc.data.batches.batch import Batch
 from fedauc.data.encoding.segments import SegmentKey, SegmentMatcher
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import FeatureSpec
+from fedauc.data.features.spellings import compute_key
 from fedauc.data.splitting.row_hashes import Mask
 
 MAX_SEGMENT_COUNT = 1000
+MIN_ROUNDED_INTEGER = 2**53  # From here on, two integers can be one float64.
 
 Numbers = NDArray[np.float64]
 
@@ -31,7 +37,7 @@ class EvaluatedColumns:
         self._segment_names: dict[SegmentKey, str] = {}  # The first spelling of each.
         self._segments: list[NDArray[np.intp]] = [np.empty(0, np.intp)]
         self._weights: list[Numbers] = [np.empty(0)]
-        self._scores: list[Numbers] = [np.empty(0)]
+        self._scores: list[NDArray[Any]] = [np.empty(0)]  # See `_read_exact_scores`.
 
     def list_names(self) -> list[str]:
         return list(filter(None, [self.segment_column, self.weight_column, self.score_column]))
@@ -48,7 +54,7 @@ class EvaluatedColumns:
         if column := self.score_column:
             scores = _read_numbers(batch, column)
             _require_rows(batch, column, np.isfinite(scores), "every row needs a finite score")
-            self._scores.append(scores)
+            self._scores.append(_read_exact_scores(batch, column, scores))
 
     def keep_rows(self, rows: NDArray[np.intp]) -> None:
         if self.segment_column:
@@ -63,10 +69,11 @@ class EvaluatedColumns:
         return np.concatenate(self._weights) if self.weight_column else None
 
     def get_scores(self) -> Numbers:
-        """Scores too large or too small for float32 overflow the metrics, so ranks replace them."""
+        """Ranks replace scores that float64 rounds, or that overflow the metrics' float32."""
         scores, limits = np.concatenate(self._scores), np.finfo(np.float32)
-        magnitudes = np.abs(scores[scores != 0])
-        if ((magnitudes < limits.smallest_subnormal) | (magnitudes > limits.max)).any():
+        magnitudes = np.abs(scores[scores != 0].astype(np.float64))
+        is_out_of_range = (magnitudes < limits.smallest_subnormal) | (magnitudes > limits.max)
+        if scores.dtype == object or is_out_of_range.any():
             return np.unique(scores, return_inverse=True)[1].astype(np.float64)
         return scores
 
@@ -99,6 +106,24 @@ def _read_numbers(batch: Batch, column: str) -> Numbers:
     if is_invalid is not None:
         raise batch.create_number_error(column, int(is_invalid.argmax()))
     return numbers.astype(np.float64)
+
+
+def _read_exact_scores(batch: Batch, column: str, scores: Numbers) -> NDArray[Any]:
+    """Return `scores`, or objects with a `Decimal` for each from `MIN_ROUNDED_INTEGER` on."""
+    rows = np.flatnonzero(np.abs(scores) >= MIN_ROUNDED_INTEGER)
+    if not len(rows) or pa.types.is_floating(batch.get_column(column).type):
+        return scores
+    (texts, indexes), exact_scores = batch.read_categories(column), scores.astype(object)
+    for row, index, score in zip(rows, indexes[rows].tolist(), scores[rows].tolist(), strict=True):
+        try:
+            number = Decimal(compute_key(texts[index]).replace(batch.decimal_mark or ".", "."))
+        except InvalidOperation:
+            number = Decimal("NaN")
+        if float(number) != score:
+            reason = "a score of 2^53 or more must be written as a plain number"
+            raise batch.create_cell_error(reason, column, int(row))
+        exact_scores[row] = number
+    return exact_scores
 
 
 def _require_rows(batch: Batch, column: str, is_valid: Mask, reason: str) -> None:
