@@ -50,7 +50,7 @@ def test_warm_start_keeps_all_scores_of_a_column_that_is_no_longer_public(tmp_pa
     assert_equal_scores(start_warm(tmp_path, parent, TABLE), parent)
 
 
-@expect_failure("`120` and `201` have one hash, which stored models and release 0.5.0 depend on")
+@expect_failure("without has_long_hashes, as in stored models, `120` and `201` have one hash")
 @pytest.mark.parametrize(
     ("categories", "cell", "equivalent_cell"),
     [(("120", "201"), "0201", "201"), (("120", "300"), "201", "202")],

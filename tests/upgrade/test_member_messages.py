@@ -127,7 +127,11 @@ def test_rules_that_only_match_further_spellings_are_ignorable():
     old_spec = replace(
         model.feature_spec, features=(feature,), split=Split((rule,)), member_rule=rule
     )
-    spec = replace(old_spec, features=(replace(feature, key_form="NFKC"),), expands_float_ids=True)
+    spec = replace(
+        old_spec,
+        features=(replace(feature, key_form="NFKC", has_long_hashes=True),),
+        expands_float_ids=True,
+    )
     rule = replace(rule, time_zone="America/Lima", keeps_float_ids=True, id_format="17")
     spec = replace(spec, split=Split((rule,)), member_rule=rule)
     old_fields = msgspec.msgpack.decode(messages.encode_message(old_spec))

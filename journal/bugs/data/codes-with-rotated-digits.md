@@ -7,11 +7,31 @@
   digit `i` at position `d`. Two texts collide if three or more of their first ten characters form such a cycle in opposite directions, as in `120` and `201`, or `T00453` and `T00534`.
   The integers under 1,000 have 1 such pair, those under 10,000 have 43, and those under 100,000 have 1,162.
 - **Fix of the segments:** a segment's key is the text that would be hashed, and a listed value that matches only by the hash is rejected. Both commands then gave five segments, with the control's row counts.
-- **Left:** the model. An exact listed text matches correctly. Another spelling of it can match the other code, an unlisted code can match a listed one, and two hidden ones share a bucket.
-  - Other factors would change the scores of stored models.
-  - A field of the feature could select a second hash for listed values, but members of 0.5.0 must keep training and scoring, so they would ignore it. The control's model, with its risky code
-    scored as the safe one as they would, had an AUC of 0.873. That is below the 0.919 that they get today, so this was not built.
-  - Listing the table's own spelling would move the error to the members that write the plain code.
-  - A release that no longer supports 0.5.0 can give new features factors from another seed.
-- **Cost:** none measured. A segment's first spelling is normalized once more.
-- **Tests:** `tests/data/encoding/test_segments.py`, and the expected failure `test_code_is_not_scored_as_one_with_rotated_digits`.
+- **Fix of the model:** a new feature has `has_long_hashes`. Its hash gets 22 more bits, from a second sum with factors of another seed. The low 31 bits, and so every bucket, stay the same.
+  The 53 bits fit in the float64 state of the ONNX graph's loop. The tester's case now has an AUC of 0.960 in both spellings.
+  - Release 0.5.0 ignores the field. So where two listed codes have one short hash, the spec lists the table's spelling and the plain code. Later releases read both as the first, and 0.5.0 members
+    that write the plain code train the second input by themselves.
+  - A warm start keeps its parent's field, because it must begin with the parent's scores.
+- **Rejected:**
+  - Other factors for all bits would change the scores of stored models, and the buckets of 0.5.0.
+  - The field alone gave 0.5.0 an AUC of 0.873 on the table's own spelling (emulated), against 0.919 before.
+  - Listing only the table's spelling would give that error to the 0.5.0 members that write the plain code (by reasoning).
+- **Measured** on a cluster with real 0.5.0 members, one run per cell. Each cell is the AUC on new rows, before and after the fix. An asterisk marks a member of 0.5.0.
+
+  | Table | Members | New release, padded | New release, plain | 0.5.0, padded | 0.5.0, plain |
+  |---|---|---|---|---|---|
+  | padded | padded, padded, padded | 0.920, 0.960 | 0.928, 0.960 | 0.920, 0.960 | **0.928, 0.921** |
+  | padded | padded, padded, padded* | 0.919, 0.960 | 0.926, 0.960 | 0.919, 0.960 | **0.926, 0.914** |
+  | padded | padded, padded, plain* | 0.919, 0.960 | 0.948, 0.960 | 0.919, 0.960 | 0.948, 0.960 |
+  | padded | padded*, padded*, plain* | 0.919, 0.960 | 0.947, 0.960 | 0.919, 0.960 | 0.947, 0.960 |
+  | padded | padded, plain, plain* | 0.917, 0.960 | 0.950, 0.960 | 0.917, 0.960 | 0.950, 0.960 |
+  | plain | plain, plain, padded* | 0.908, 0.956 | 0.956, 0.956 | 0.908, 0.908 | 0.956, 0.956 |
+  | plain | plain, padded, padded* | 0.914, 0.956 | 0.952, 0.956 | **0.914, 0.908** | 0.952, 0.956 |
+
+  On the table's spelling, both releases gave equal scores in every run. The three bold cells are worse: 0.5.0 scores a spelling that the table lacks, and that it already misread or that no
+  member of 0.5.0 trains. Before, the confused rows happened to move the other weights in its favour. The fix stays, because it gains 0.04 in most cells, and an upgrade removes that loss.
+- **Left:** stored models and their warm starts, `[[features.spec]]` without the field, and 0.5.0 on another spelling. A spelling is not listed if the spec is at its limit of inputs or lookup
+  values, or if a warm start has inherited the code. Hidden values still share buckets.
+- **Cost:** one more input for each such code that the table does not write plainly. The best CPU times of ten runs, on a loaded machine, before and after:
+  42 and 58 ms to match 200,000 distinct ASCII texts, 302 and 371 ms for 50,000 other ones, and 40 and 45 ms for 10,000 hidden values in ONNX (0.11 and 0.14 ms for one).
+- **Tests:** `tests/data/features/test_long_hashes.py`, `tests/data/encoding/test_segments.py`, and for a stored model the expected failure `test_code_is_not_scored_as_one_with_rotated_digits`.

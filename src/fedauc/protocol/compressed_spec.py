@@ -11,6 +11,7 @@ MAX_SPEC_BYTES = 32 << 20
 # These only match further spellings, so a release without them still reads the held-out table's.
 IGNORABLE_SPEC_FIELDS = (
     "expands_float_ids",
+    "features.has_long_hashes",
     "features.key_form",
     "member_rule.id_format",
     "member_rule.keeps_float_ids",

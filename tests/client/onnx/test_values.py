@@ -133,6 +133,7 @@ def test_onnx_equals_predict_for_random_texts(tmp_path, has_rules, key_form):
         NumericFeature("code", (-1e3, 0.0, 1e3, 1e9), (-1.0, 0.0, 1.0, 2.0)),
         has_long_codes=has_rules,
         folds_sharp_s=has_rules,
+        has_long_hashes=key_form == "NFKC",
         key_form=key_form,
         bucket_count=1024,
     )
@@ -195,6 +196,7 @@ def test_standard_graph_equals_predict_for_random_texts(tmp_path, key_form):
         quantity,
         has_long_codes=True,
         folds_sharp_s=True,
+        has_long_hashes=key_form == "NFKC",
         key_form=key_form,
     )
     table = pa.table({"code": [normalize(f, c) for c in cells for f in ("NFD", "NFKC")] + cells})

@@ -9,7 +9,7 @@ import pytest
 
 from fedauc.api import predict_table
 from fedauc.data.features.spec import FeatureSettings
-from fedauc.data.features.value_matching import KeyRules, ValueMatcher
+from fedauc.data.features.value_matching import HIGH_HASH_UNIT, KeyRules, ValueMatcher
 from fedauc.data.holdout.reading import read_holdout
 from tests.client.support import create_basis_model
 from tests.data.support import (
@@ -46,7 +46,8 @@ def test_held_out_values_keep_the_hashes_of_earlier_releases(tmp_path, prefix):
     table = create_prefixed_table(prefix)
     matcher = get_feature(fit_holdout(tmp_path, table).spec, "merchant_id").get_matcher()
     earlier, texts = ValueMatcher((), 0, KeyRules()), table["merchant_id"].to_pylist()
-    assert list(map(matcher.hash_text, texts)) == list(map(earlier.hash_text, texts))
+    short_hashes = [matcher.hash_text(text) % HIGH_HASH_UNIT for text in texts]
+    assert short_hashes == list(map(earlier.hash_text, texts))
 
 
 def fit_merchant_feature(directory, table, parent=None):
@@ -86,7 +87,7 @@ def test_release_without_key_forms_hashes_each_class_equally(tmp_path, parent_pr
     texts = np.where(is_other, other + names, FULL_WIDTH + names).tolist()
     _, feature = fit_merchant_feature(tmp_path, replace_column(table, "merchant_id", texts), parent)
     old, new = ValueMatcher((), 0, KeyRules()).hash_text, feature.get_matcher().hash_text
-    is_rehashed = np.array([old(text) != new(text) for text in texts])
+    is_rehashed = np.array([old(text) != new(text) % HIGH_HASH_UNIT for text in texts])
     assert max(is_rehashed[labels].mean(), is_rehashed[~labels].mean()) <= 0.01
 
 

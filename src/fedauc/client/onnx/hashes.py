@@ -6,6 +6,7 @@ matrix has texts of similar lengths, so that memory follows the sum of the lengt
 """
 
 import re
+from collections.abc import Callable
 
 import numpy as np
 from onnx import TensorProto
@@ -16,6 +17,9 @@ from fedauc.client.onnx.normalization import add_normalization
 from fedauc.data.features import spellings
 from fedauc.data.features.value_matching import (
     HASH_MODULUS,
+    HIGH_HASH_MODULUS,
+    HIGH_HASH_UNIT,
+    HIGH_POSITION_FACTORS,
     MAX_SHARP_S_COUNT,
     POSITION_FACTORS,
     KeyForm,
@@ -25,7 +29,10 @@ from fedauc.data.features.value_matching import (
 
 _EXPONENT_NUMBER = r"-?(?:[123456789](?:\.\d+)?|0)e\+0*\d\d?|0e-0*\d\d?"
 _MAX_GROUP_LENGTHS = 48, 192, 768  # A longer text is a group of its own.
-_FACTORS = np.array([0, *POSITION_FACTORS, 0])  # By position from 1. Any other position has 0.
+# By position from 1. Any other position has 0.
+_FACTORS, _HIGH_FACTORS = (np.array([0, *x, 0]) for x in (POSITION_FACTORS, HIGH_POSITION_FACTORS))
+
+_HashFunction = Callable[[np.ndarray], str]  # Adds the nodes of the sums for a table of factors.
 
 
 def add_hashes(builder: GraphBuilder, texts: str, rules: KeyRules) -> tuple[str, str]:
@@ -82,9 +89,17 @@ def _group_texts(builder: GraphBuilder, texts: str) -> str:
 
 def _hash_group(builder: GraphBuilder, texts: str, matrix: str, rules: KeyRules) -> tuple[str, str]:
     characters = _CharacterMatrix(builder, texts, matrix, rules.form)
-    is_number, number_hashes, codes = characters.read_numbers(rules)
-    hashes = builder.add_node("Where", is_number, number_hashes, characters.hash_texts(rules))
-    hashes = builder.add_node("Mod", hashes, builder.add_integers(HASH_MODULUS))
+    is_number, hash_numbers, codes = characters.read_numbers(rules)
+    apply, hash_texts = builder.apply_operator, characters.read_texts(rules)
+
+    def add_sums(table: np.ndarray) -> str:
+        sums = apply("Where", is_number, hash_numbers(table), hash_texts(table))
+        return apply("Mod", sums, HASH_MODULUS)
+
+    hashes = add_sums(_FACTORS)
+    if rules.has_long_hashes:
+        high_hashes = apply("Mod", add_sums(_HIGH_FACTORS), HIGH_HASH_MODULUS)
+        hashes = apply("Add", hashes, apply("Mul", high_hashes, HIGH_HASH_UNIT))
     shape = builder.add_integers([-1])
     return builder.add_node("Reshape", hashes, shape), builder.add_node("Reshape", codes, shape)
 
@@ -103,7 +118,7 @@ class _CharacterMatrix:
         }
         self._codes = builder.replace_negative(builder.map_integers(codes, folding), codes)
 
-    def hash_texts(self, rules: KeyRules) -> str:
+    def read_texts(self, rules: KeyRules) -> _HashFunction:
         """Hash each text without its surrounding characters, as if it were no number."""
         apply, codes = self._apply_operator, self._codes
         starts = self._map_characters(dict.fromkeys(spellings.LEADING_CHARACTERS, 0), 1)
@@ -123,16 +138,16 @@ class _CharacterMatrix:
         is_doubled = apply("Where", is_over_limit, 0, is_doubled)
         changes = apply("Mul", is_doubled, hash_character("s") - hash_character("ß"))
         positions = self._sum_preceding(apply("Add", widths, is_doubled))
-        factors = apply(
-            "Add",
-            self._gather_factors(apply("Mul", positions, widths)),
-            self._gather_factors(apply("Mul", apply("Sub", positions, 1), is_doubled)),
-        )
-        return self._reduce_rows(
-            "Sum", self._multiply_hashes(apply("Add", codes, changes), factors)
-        )
+        added_positions = apply("Mul", apply("Sub", positions, 1), is_doubled)
+        positions, codes = apply("Mul", positions, widths), apply("Add", codes, changes)
 
-    def read_numbers(self, rules: KeyRules) -> tuple[str, str, str]:
+        def hash_texts(table: np.ndarray) -> str:
+            factors = (self._gather_factors(item, table) for item in (positions, added_positions))
+            return self._reduce_rows("Sum", self._multiply_hashes(codes, apply("Add", *factors)))
+
+        return hash_texts
+
+    def read_numbers(self, rules: KeyRules) -> tuple[str, _HashFunction, str]:
         """Return whether each text is a number, and then its hash and its code.
 
         The key of a number follows from its sign and the decimal power of each nonzero digit.
@@ -157,16 +172,18 @@ class _CharacterMatrix:
         zero = hash_character("0")
         *changes, sign, point = ((hash_character(c) - zero) % HASH_MODULUS for c in "0123456789-.")
         terms = apply("Gather", builder.add_integers(changes), digits)
-        hashes = self._reduce_rows(
-            "Sum", self._multiply_hashes(terms, self._gather_factors(positions))
-        )
         point_positions = apply("Mul", point_widths, apply("Add", unit_positions, 1))
-        for code, factors in (
-            (zero, self._gather_factors(lengths, _FACTORS.cumsum())),
-            (sign, self._gather_factors(sign_widths)),
-            (point, self._gather_factors(point_positions)),
-        ):
-            hashes = apply("Add", hashes, self._multiply_hashes(code, factors))
+
+        def hash_numbers(table: np.ndarray) -> str:
+            products = self._multiply_hashes(terms, self._gather_factors(positions, table))
+            hashes = self._reduce_rows("Sum", products)
+            for code, factors in (
+                (zero, self._gather_factors(lengths, table.cumsum())),
+                (sign, self._gather_factors(sign_widths, table)),
+                (point, self._gather_factors(point_positions, table)),
+            ):
+                hashes = apply("Add", hashes, self._multiply_hashes(code, factors))
+            return hashes
 
         scales = builder.add_constant(10.0 ** np.arange(spellings.MAX_CODE_DIGITS))
         scales = apply("Gather", scales, apply("Clip", powers, 0, spellings.MAX_CODE_DIGITS - 1))
@@ -177,7 +194,7 @@ class _CharacterMatrix:
         codes = apply(
             "Where", is_code, self._reduce_rows("Sum", codes), builder.add_constant(np.nan)
         )
-        return is_number, hashes, builder.add_cast(codes)
+        return is_number, hash_numbers, builder.add_cast(codes)
 
     def _read_digits(self, has_point: str) -> tuple[str, str, str]:
         """Return the count of minus signs, the mantissa's digits, and each nonzero one's power."""
@@ -215,7 +232,7 @@ class _CharacterMatrix:
     def _reduce_rows(self, reduction: str, values: str) -> str:
         return self._apply_operator(f"Reduce{reduction}", values, self._builder.add_integers([1]))
 
-    def _gather_factors(self, positions: str, table: np.ndarray = _FACTORS) -> str:
+    def _gather_factors(self, positions: str, table: np.ndarray) -> str:
         positions = self._apply_operator("Clip", positions, 0, len(table) - 1)
         return self._apply_operator("Gather", self._builder.add_integers(table), positions)
 

@@ -15,6 +15,9 @@ from numpy.typing import NDArray
 from fedauc.data.features.spellings import PLAIN_TEXT
 from fedauc.data.features.value_matching import (
     HASH_MODULUS,
+    HIGH_HASH_MODULUS,
+    HIGH_HASH_UNIT,
+    HIGH_POSITION_FACTORS,
     POSITION_FACTORS,
     ValueMatcher,
     hash_character,
@@ -37,7 +40,7 @@ def find_indexes(matcher: ValueMatcher, texts: pa.Array) -> NDArray[np.intp]:
     if len(texts) < MIN_VECTOR_LENGTH:
         return np.fromiter(map(matcher.find_index, texts.to_pylist()), np.intp, len(texts))
     is_plain, hashes = mark_plain_texts(texts), np.empty(len(texts), np.int64)
-    hashes[is_plain] = _hash_plain_texts(texts.filter(is_plain))
+    hashes[is_plain] = _hash_plain_texts(texts.filter(is_plain), matcher.rules.has_long_hashes)
     hashes[~is_plain] = list(map(matcher.hash_text, texts.filter(~is_plain).to_pylist()))
     indexes = np.full(len(texts), -1, np.intp)  # Each later match has priority.
     if matcher.bucket_count:
@@ -66,7 +69,7 @@ def _create_arrays(matcher: ValueMatcher) -> _MatcherArrays:
     )
 
 
-def _hash_plain_texts(texts: pa.Array) -> NDArray[np.int64]:
+def _hash_plain_texts(texts: pa.Array, is_long: bool) -> NDArray[np.int64]:
     """Return `ValueMatcher.hash_text` of each of `texts`, which match `PLAIN_TEXT`."""
     if not len(texts):
         return np.empty(0, np.int64)
@@ -78,11 +81,18 @@ def _hash_plain_texts(texts: pa.Array) -> NDArray[np.int64]:
     np.minimum(cells, len(POSITION_FACTORS), out=cells)
     cells <<= 7
     cells += characters
-    return np.add.reduceat(_compute_ascii_terms().take(cells), starts) % HASH_MODULUS
+
+    def sum_terms(factors: tuple[int, ...]) -> NDArray[np.int64]:
+        return np.add.reduceat(_compute_ascii_terms(factors).take(cells), starts) % HASH_MODULUS
+
+    hashes = sum_terms(POSITION_FACTORS)
+    if is_long:
+        hashes += sum_terms(HIGH_POSITION_FACTORS) % HIGH_HASH_MODULUS * HIGH_HASH_UNIT
+    return hashes
 
 
 @cache
-def _compute_ascii_terms() -> NDArray[np.int64]:
+def _compute_ascii_terms(factors: tuple[int, ...]) -> NDArray[np.int64]:
     """Return [position, character]. The last position stands for all that have no factor."""
     codes = [hash_character(chr(code).lower()) for code in range(128)]
-    return np.outer([*POSITION_FACTORS, 0], codes) % HASH_MODULUS
+    return np.outer([*factors, 0], codes) % HASH_MODULUS

@@ -67,7 +67,10 @@ def list_source_inputs(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int
         keys = _list_input_keys(new)
         if isinstance(old, CategoricalFeature):
             find_value = old.get_matcher().find_value
-            keys = [find_value(key) if isinstance(key, Value) else key for key in keys]
+            keys = [
+                find_value(key) if isinstance(key, Value) and key not in indexes else key
+                for key in keys
+            ]
         return [indexes.get(key, -1) for key in keys]
 
     return _join_sources(old_spec, new_spec, lambda feature: feature.width, list_sources)

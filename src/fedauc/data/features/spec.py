@@ -113,6 +113,7 @@ class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_de
     key_form: KeyForm = "NFC"
     bucket_count: int = 0
     omits_rare_values: bool = False  # Whether every listed text was frequent when it was added.
+    has_long_hashes: bool = False  # Whether `201` differs from a listed `120`, in every spelling.
 
     def __post_init__(self) -> None:
         values = self.categories + self.lookup_values
@@ -161,6 +162,7 @@ def _create_matcher(feature: CategoricalFeature) -> ValueMatcher:
     if not feature.bucket_count and all(isinstance(value, str) for value in values):
         # A spec of an earlier release may list `1.0082099E7` as a text that is no number.
         rules = KeyRules(all(expand_java_code(str(value)) == value for value in values))
+    rules = rules._replace(has_long_hashes=feature.has_long_hashes)
     return ValueMatcher(values, feature.bucket_count, rules)
 
 

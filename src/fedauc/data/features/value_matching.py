@@ -29,7 +29,13 @@ from fedauc.data.features.spellings import (
 
 MAX_SHARP_S_COUNT = 4
 HASH_MODULUS = 2**31 - 1
-POSITION_FACTORS = tuple(mmh3.hash(str(index), signed=False) % HASH_MODULUS for index in range(256))
+# A digit's hash is also a factor of seed 0, so with those factors `120` and `201` have one sum.
+POSITION_FACTORS, HIGH_POSITION_FACTORS = (
+    tuple(mmh3.hash(str(index), seed, signed=False) % HASH_MODULUS for index in range(256))
+    for seed in (0, 1)
+)
+# A long hash has the second sum in these high bits. They select no bucket, and fit in a float64.
+HIGH_HASH_UNIT, HIGH_HASH_MODULUS = 2**31, 2**22
 _SMALL_NUMBER = re.compile(r"-?0\.0000\d+", re.ASCII)
 
 # A listed text, or a digest: the lowest bits of a rare value's hash, after a leading 1. Only
@@ -39,11 +45,12 @@ KeyForm = Literal["NFC", "NFKC", "NFKD"]
 
 
 class KeyRules(NamedTuple):
-    """The flags are true unless the feature descends from a release that lacked the rule."""
+    """A fitted feature has each flag unless it descends from a release that lacked the rule."""
 
     expands_java_codes: bool = True
     folds_sharp_s: bool = True
     form: KeyForm = "NFC"  # With NFC, compatibility forms match only if they have equal lengths.
+    has_long_hashes: bool = False
 
 
 class ValueMatcher:
@@ -53,9 +60,22 @@ class ValueMatcher:
         self.values, self.bucket_count, self.rules = values, bucket_count, rules
         self.indexes_by_text = {v: index for index, v in enumerate(values) if isinstance(v, str)}
         self.indexes_by_digest = {v: index for index, v in enumerate(values) if isinstance(v, int)}
+        if rules.has_long_hashes:
+            self._redirect_aliases()
         # In matching order: the longest digest wins.
         moduli = {1 << digest.bit_length() >> 1 for digest in self.indexes_by_digest}
         self.digest_moduli = sorted(moduli - {0}, reverse=True)
+
+    def _redirect_aliases(self) -> None:
+        """An integer that follows another spelling of itself has an input only for release 0.5.0.
+
+        See `CategoricalColumn.insert_spellings`.
+        """
+        first_indexes: dict[str, int] = {}
+        for text, index in self.indexes_by_text.items():
+            first_index = first_indexes.setdefault(self.compute_hashed_key(text), index)
+            if text.removeprefix("-").isdecimal() and text == self.compute_hashed_key(text):
+                self.indexes_by_text[text] = first_index
 
     @cached_property
     def indexes_by_hash(self) -> dict[int, int]:
@@ -64,16 +84,16 @@ class ValueMatcher:
         # Python and pandas write a number below 0.0001 with an exponent.
         texts = {repr(float(k)): index for k, index in keys.items() if _SMALL_NUMBER.fullmatch(k)}
         texts = keys | self.indexes_by_text | texts
-        pairs = [(_hash_key(key), index) for key, index in keys.items()]
+        pairs = [(_hash_key(key, self.rules), index) for key, index in keys.items()]
         pairs += [(self.hash_text(text), index) for text, index in texts.items() if fold_text(text)]
-        pairs += [(_hash_key(key), -1) for key in MISSING_SPELLINGS]
+        pairs += [(_hash_key(key, self.rules), -1) for key in MISSING_SPELLINGS]
         return dict(reversed(pairs))
 
     def hash_text(self, text: str) -> int:
         return _hash_text(text, self.rules)
 
     def compute_hashed_key(self, text: str) -> str:
-        """Different keys can have one hash: `120` and `201` always do."""
+        """Different keys can have one hash: `120` and `201` do, unless the hash is long."""
         return _compute_hashed_key(text, self.rules)
 
     def parse_code(self, text: str) -> float:
@@ -118,12 +138,16 @@ def hash_character(character: str) -> int:
 
 @lru_cache(maxsize=1 << 16)  # Each batch has most of the merchants again.
 def _hash_text(text: str, rules: KeyRules) -> int:
-    return _hash_key(_compute_hashed_key(text, rules))
+    return _hash_key(_compute_hashed_key(text, rules), rules)
 
 
-def _hash_key(key: str) -> int:
-    codes = map(hash_character, key)
-    return int(sum(map(operator.mul, codes, POSITION_FACTORS))) % HASH_MODULUS
+def _hash_key(key: str, rules: KeyRules) -> int:
+    codes = list(map(hash_character, key[: len(POSITION_FACTORS)]))
+    key_hash: int = sum(map(operator.mul, codes, POSITION_FACTORS)) % HASH_MODULUS
+    if rules.has_long_hashes:
+        high_hash = sum(map(operator.mul, codes, HIGH_POSITION_FACTORS)) % HASH_MODULUS
+        key_hash += high_hash % HIGH_HASH_MODULUS * HIGH_HASH_UNIT
+    return key_hash
 
 
 def normalize_text(text: str, form: KeyForm) -> str:

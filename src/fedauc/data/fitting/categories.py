@@ -6,7 +6,7 @@ rows. In a warm start, a value keeps the indicator or the lookup weight that it 
 
 import re
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -29,8 +29,8 @@ from fedauc.data.features.spellings import (
     compute_key,
     expand_java_code,
 )
-from fedauc.data.features.value_matching import KeyRules, Value
-from fedauc.data.fitting.inference import MAX_CATEGORIES, MAX_CODE_COUNT, MIN_CATEGORY_ROWS
+from fedauc.data.features.value_matching import KeyRules, Value, ValueMatcher
+from fedauc.data.fitting.inference import MAX_CATEGORIES, MAX_CODE_COUNT, MIN_CATEGORY_ROWS, Column
 
 MIN_CATEGORIES_PER_COLUMN = 8  # Raises MAX_CATEGORIES for a table with many text columns.
 # A column with more listed values has LARGE_COLUMN_CATEGORIES indicators.
@@ -55,9 +55,18 @@ class CategoricalColumn:
     """The values of a held-out column that a spec may have, and those that it inherits."""
 
     def __init__(
-        self, counts: Counter[str], parent: CategoricalFeature | None, is_public: bool
+        self,
+        counts: Counter[str],
+        parent: CategoricalFeature | None,
+        is_public: bool,
+        column: Column | None = None,
     ) -> None:
-        """`counts` is empty for an inherited column that now holds identifiers."""
+        """`counts` is empty for an inherited column that now holds identifiers.
+
+        Only `insert_spellings` reads `column`.
+        """
+        # Long hashes would change the inputs of cells that the parent reads as a listed value.
+        self._has_long_hashes, self._column = not parent or parent.has_long_hashes, column
         self._parent, self._is_public = parent, is_public
         self._inherits_texts = is_public or bool(parent and parent.lists_only_frequent_values)
         self._has_inherited_hashes = has_hashes = bool(parent and parent.has_unlisted_values)
@@ -130,6 +139,39 @@ class CategoricalColumn:
         inherited = self._parent.lookup_values if self._parent else ()
         return [v for v in inherited if v not in self.values and self.is_inheritable(v)]
 
+    def insert_spellings(
+        self, lists: Sequence[list[Value]], free_counts: Sequence[int]
+    ) -> list[int]:
+        """Insert the table's spelling before each new code that shares its short hash.
+
+        Release 0.5.0 ignores `has_long_hashes`, and tells such codes apart only as exact texts. The
+        plain code remains as an alias, whose input only that release uses.
+        Return what remains of `free_counts`, the limits of the insertions into each of `lists`.
+        """
+        remaining_counts, matcher = list(free_counts), ValueMatcher((), 0, self._rules)
+        texts = [value for values in lists for value in values if isinstance(value, str)]
+        keys = set(map(matcher.compute_hashed_key, texts))
+        hash_counts = Counter(map(matcher.hash_text, keys))
+        codes = {
+            text
+            for text in keys.intersection(self.values)
+            if self.values[text] is None
+            and text.removeprefix("-").isdecimal()
+            and hash_counts[matcher.hash_text(text)] > 1
+        }
+        if not (codes and self._has_long_hashes and self._column):
+            return remaining_counts
+        for spelling, _ in self._column.spelling_counts.most_common():
+            if (code := matcher.compute_hashed_key(spelling)) not in codes:
+                continue
+            codes.remove(code)
+            is_listable = len(spelling) <= MAX_TEXT_LENGTH and spelling not in texts
+            for index, values in enumerate(lists):
+                if is_listable and remaining_counts[index] > 0 and code in values:
+                    values.insert(values.index(code), spelling)
+                    remaining_counts[index] -= 1
+        return remaining_counts
+
     def get_inherited_bucket_count(self) -> int:
         return self._parent.bucket_count if self._parent and not self._is_public else 0
 
@@ -152,6 +194,7 @@ class CategoricalColumn:
             tuple(lookup_values),
             bucket_count=bucket_count,
             omits_rare_values=not self._is_public,
+            has_long_hashes=self._has_long_hashes,
         )
         if not feature.has_unlisted_values:
             return feature
@@ -201,8 +244,13 @@ def create_categorical_features(
     bucket_counts = share_buckets(list(columns.values()), has_lookup_weights)
 
     features = []
+    free_counts = [
+        max_width - sum(map(len, indicators)),
+        MAX_LOOKUP_VALUES - sum(map(len, current + stale)),
+    ]
     for index, (name, column) in enumerate(columns.items()):
         arguments = indicators[index], current[index] + stale[index], bucket_counts[index]
+        free_counts = column.insert_spellings(arguments[:2], free_counts)
         if any(arguments):
             features.append(column.create_feature(name, *arguments))
     return features

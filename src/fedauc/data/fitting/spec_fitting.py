@@ -93,10 +93,10 @@ def fit_spec(
             if old.quantity:
                 quantities[name] = old.quantity
             counts = count_inherited_categories(column, is_declared)
-            item = CategoricalColumn(counts, old, is_public)
+            item = CategoricalColumn(counts, old, is_public, column)
             return item if is_declared else _protect_customers(name, item)
         if is_declared:
-            return CategoricalColumn(column.count_categories(), None, is_public)
+            return CategoricalColumn(column.count_categories(), None, is_public, column)
         if key in inherited_reasons and key not in numeric_keys:
             raise UnusableColumnError(inherited_reasons[key])
         try:
@@ -111,7 +111,7 @@ def fit_spec(
             if old is None:
                 raise
             return old
-        item = CategoricalColumn(values, None, is_public)
+        item = CategoricalColumn(values, None, is_public, column)
         if may_be_quantity(column):
             with suppress(UnusableColumnError):  # Long codes can all be equal as float32.
                 min_listed_rows = compute_min_listed_rows(values.total())

@@ -1,0 +1,109 @@
+"""A listed value matches only its own key, although `120` and `201` have one short hash."""
+
+from collections import defaultdict
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from fedauc.api import Predictor, export_onnx, predict_table
+from fedauc.data.encoding.text_matching import find_indexes
+from fedauc.data.features.inheritance import list_source_inputs
+from fedauc.data.features.spec import MAX_LOOKUP_VALUES, CategoricalFeature, FeatureSpec
+from fedauc.data.features.value_matching import KeyRules, ValueMatcher
+from testing.category_tables import start_warm
+from tests.client.support import create_basis_model, fit_model, run_onnx_outputs
+
+
+def list_colliding_pairs(prefix, digit_count):
+    groups, hash_text = defaultdict(list), ValueMatcher((), 0, KeyRules()).hash_text
+    for number in range(10**digit_count):
+        groups[hash_text(text := f"{prefix}{number:0{digit_count}d}")].append(text)
+    return [group for group in groups.values() if len(group) == 2]
+
+
+PAIRS = list_colliding_pairs("", 4) + list_colliding_pairs("T", 4)
+FIRST_CODES, SECOND_CODES = map(list, zip(*PAIRS, strict=True))
+CODES = FIRST_CODES + SECOND_CODES
+
+
+def fit_codes(directory, codes):
+    return fit_model(directory, "code", codes * 2, categorical=("code",), public=("code",))
+
+
+def score_codes(model, codes):
+    return predict_table(model, pa.table({"code": codes}))
+
+
+def create_table(codes):
+    return pa.table({"code": codes * 12, "label": np.arange(12 * len(codes)) % 7 == 0})
+
+
+def remove_long_hashes(model):
+    """Return the model as release 0.5.0 reads it."""
+    features = tuple(replace(f, has_long_hashes=False) for f in model.feature_spec.features)
+    return replace(model, feature_spec=replace(model.feature_spec, features=features))
+
+
+@pytest.mark.parametrize("listed_codes", [CODES, FIRST_CODES], ids=["both", "first"])
+def test_every_scorer_reads_each_spelling_as_its_own_code(tmp_path, listed_codes):
+    model = fit_codes(tmp_path, listed_codes)
+    expected = score_codes(model, [c if c in listed_codes else "unlisted" for c in CODES])
+    assert len(PAIRS) > 43 and len(set(expected)) >= len(listed_codes)
+    spellings = [c.lstrip("0") for c in CODES], [f" {c.lower()}." for c in CODES]
+    cells, expected = [*CODES, *spellings[0], *spellings[1]], np.tile(expected, 3)
+    np.testing.assert_allclose(score_codes(model, cells), expected, atol=1e-6)
+    predictor = Predictor(model)
+    actual = [
+        predictor.score_table(pa.table({"code": [cell]}))["score"][0].as_py() for cell in cells
+    ]
+    np.testing.assert_allclose(actual, expected, atol=1e-5)
+    for is_standard in False, True:
+        export_onnx(model, path := tmp_path / "model.onnx", standard_operators=is_standard)
+        actual = run_onnx_outputs(path, pa.table({"code": cells}))["score"]
+        np.testing.assert_allclose(actual, expected, atol=1e-5)
+
+
+def test_long_hashes_are_distinct_and_keep_the_buckets():
+    texts = [str(number) for number in range(100_000)]
+    matcher = ValueMatcher((), 1 << 18, KeyRules(has_long_hashes=True))
+    assert len(set(map(matcher.hash_text, texts))) == len(texts)
+    expected = find_indexes(ValueMatcher((), 1 << 18, KeyRules()), pa.array(texts))
+    np.testing.assert_array_equal(find_indexes(matcher, pa.array(texts)), expected)
+
+
+@pytest.mark.parametrize("template", ["{}", "{:06d}", "{}.00"])
+@pytest.mark.parametrize("other_count", [0, 200], ids=["indicators", "lookup values"])
+def test_release_without_long_hashes_reads_the_table_equally(tmp_path, template, other_count):
+    numbers = [int(code) for code in CODES if code.isdecimal()][::-1]
+    codes = list(map(template.format, [*numbers, *range(10_000, 10_000 + other_count)]))
+    old_model = remove_long_hashes(model := fit_codes(tmp_path, codes))
+    expected = score_codes(model, codes)
+    assert len(set(expected)) == len(codes)
+    np.testing.assert_array_equal(score_codes(old_model, codes), expected)
+    assert len(set(score_codes(old_model, list(map(str, numbers))))) == len(numbers)
+
+
+def test_spellings_do_not_exceed_the_limit_of_lookup_values(tmp_path):
+    model = fit_codes(tmp_path, [f"{number:05d}" for number in range(9000)])
+    assert len(model.feature_spec.features[0].lookup_values) == MAX_LOOKUP_VALUES
+
+
+@pytest.mark.parametrize("other_count", [0, 200], ids=["indicators", "lookup values"])
+def test_warm_start_keeps_the_scores_and_separates_a_new_code(tmp_path, other_count):
+    codes = ["0120", "0201", FIRST_CODES[5], *(f"x{index}" for index in range(other_count))]
+    parent, new_codes = fit_codes(tmp_path, codes), [*codes, SECOND_CODES[5], "0201"]
+    model = start_warm(tmp_path, parent, create_table(new_codes), public=("code",))
+    cells = [*new_codes, "120", "201"]
+    np.testing.assert_allclose(score_codes(model, cells), score_codes(parent, cells), atol=1e-6)
+    sources = [i for i in list_source_inputs(parent.feature_spec, model.feature_spec) if i >= 0]
+    assert sorted(sources) == list(range(parent.feature_spec.input_width))
+    assert len(set(score_codes(create_basis_model(model.feature_spec), cells))) == len(codes) + 1
+
+
+def test_warm_start_keeps_the_short_hashes_of_its_parent(tmp_path):
+    parent = create_basis_model(FeatureSpec((CategoricalFeature("code", ("120", "201", "300")),)))
+    codes = ["0120", "0201", "0300"]
+    model = start_warm(tmp_path, parent, create_table(codes), public=("code",))
+    np.testing.assert_allclose(score_codes(model, codes), score_codes(parent, codes), atol=1e-6)
