@@ -100,6 +100,7 @@ def test_job_id_may_be_a_numpy_integer():
 
     async def call_leader(request, *_):
         requests.append(msgspec.msgpack.encode(request))
+        return SimpleNamespace(job=SimpleNamespace(state="finished"))
 
     cluster = AsyncCluster.__new__(AsyncCluster)
     cluster._connection = SimpleNamespace(call_leader=call_leader)
