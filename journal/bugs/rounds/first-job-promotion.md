@@ -37,6 +37,13 @@ caught a filtered table with a plain ratio of 6.1, but correct jobs of three rou
 
 **Cost.** A table whose legitimate rows are truly three times as risky as those of most members needs one `fedauc promote`. Jobs with under 5,000 legitimate report rows or 20,000 shared legitimate scores in a round are not checked.
 
+**The rule refused correct tables.** An independent model tester trained on three flags, with members that are too large to add noise. On a cluster, the ratio was 0.08 to 0.15 in 4 of 10 first jobs.
+The threshold was interpolated in the table's histogram of 32 bins, and could lie just above a score that 3% of the rows share. Generated probabilities near 0, as a module with a sigmoid can give, failed in 95 of 200 cases.
+The rule now takes the table's recorded thresholds, and counts the rows that tie with one. The same ten jobs have ratios of 2.2 or more
+(`test_tied_or_concentrated_scores_do_not_lower_the_ratio`). A model with such ties hides unreported fraud from the rule.
+
+It also decoded the members' scores before it checked the table's size. That stopped the deterministic simulator, whose engine has no real scores. An independent model tester of evaluations found it.
+
 **Tests.** `tests/rounds/policy/test_member_alerts.py`, and `tests/known_issues/test_promotion.py` for the rest.
 
 **Rejected: no promotion of a first job.** Every documented program, from the tutorial on, exports its first job's model. The operator would have to run `fedauc promote` with no more evidence than the job had,

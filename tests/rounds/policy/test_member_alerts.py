@@ -63,3 +63,30 @@ def test_low_scores_need_most_members_and_most_weight(low_indexes, is_refused):
     weights, shifts = np.r_[0.8, np.full(10, 0.02)], -3 * np.isin(np.arange(11), low_indexes)
     ratio = compute_rate_ratio(np.random.default_rng(0), 3, False, weights, shifts)
     assert (ratio < 1 / 3) == is_refused
+
+
+def draw_flag_scores(generator, settings, row_count):
+    shares, weights = settings.uniform([[0.01], [0.5]], [[0.3], [3]], (2, settings.integers(3, 7)))
+    return (generator.random((row_count, len(shares))) < shares) @ weights
+
+
+def draw_probabilities(generator, settings, row_count):
+    mean, deviation = settings.uniform([-15, 0.5], [-2, 3])
+    return 1 / (1 + np.exp(-generator.normal(mean, deviation, row_count)))
+
+
+@pytest.mark.parametrize("is_hidden", [False, True])
+@pytest.mark.parametrize("draw_scores", [draw_flag_scores, draw_probabilities])
+def test_tied_or_concentrated_scores_do_not_lower_the_ratio(draw_scores, is_hidden):
+    generator = np.random.default_rng(0)
+    for seed in range(100):
+        legitimate, scores = (
+            np.float32(draw_scores(generator, np.random.default_rng(seed), 20_000))
+            for _ in range(2)
+        )
+        metrics = compute_metrics(legitimate[:500] + 1, legitimate)
+        max_score = np.quantile(legitimate, 0.99)
+        codes = quantize_scores(hide_scores(scores, max_score, generator) if is_hidden else scores)
+        segment = Segment(np.array([(0, 0, 1, len(codes), 1)], GROUP_DTYPE), codes)
+        rate, expected_rate = compare_alert_rates(metrics, max_score, segment.encode_entries())
+        assert rate > 0.7 * expected_rate, seed

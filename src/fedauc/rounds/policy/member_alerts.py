@@ -12,8 +12,8 @@ import numpy as np
 
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.pool import decode_segment
-from fedauc.algorithms.scores import dequantize_scores
-from fedauc.algorithms.thresholds import MAX_ALERT_RATE_FACTOR
+from fedauc.algorithms.scores import quantize_scores
+from fedauc.algorithms.thresholds import MAX_ALERT_RATE_FACTOR, MAX_MARGIN
 from fedauc.rounds.policy.scored_version import list_scored_versions
 from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import JobStarted, VersionCommitted
@@ -32,6 +32,8 @@ def check_member_alerts(
     record: VersionCommitted, job: JobStarted, reader: RecordReader
 ) -> Iterator[str]:
     """A version's scores are those of its parent."""
+    if sum(record.metrics.negative_histogram) < MIN_TABLE_ROW_COUNT:
+        return
     for scored in list_scored_versions(record, reader)[:1]:
         if scored.version - 1 == job.plan.start_version:
             return
@@ -58,17 +60,17 @@ def compare_alert_rates(
     segment = decode_segment(pool_entries)
     groups, counts = segment.groups, segment.groups["score_count"].astype(np.intp)
     is_counted = (groups["class_index"] == 1) & (groups["weight"] > 0) & (counts > 0)
-    row_counts = np.cumsum(metrics.negative_histogram[::-1])[::-1]
-    if counts[is_counted].sum() < MIN_SCORE_COUNT or row_counts[0] < MIN_TABLE_ROW_COUNT:
+    if counts[is_counted].sum() < MIN_SCORE_COUNT:
         return None
-    edges = np.linspace(*metrics.score_range, len(row_counts) + 1)
-    log_shares = np.log(np.append(row_counts, 0).clip(0.5) / row_counts[0])
+    log_rates = np.log([item.false_positive_rate for item in metrics.thresholds])
+    # Without the margin, a threshold includes the rows that tie with it, and so has its full rate.
+    quantiles = [item.score - MAX_MARGIN for item in metrics.thresholds]
     shares = np.append((np.arange(_QUANTILE_COUNT) + 0.5) / _QUANTILE_COUNT, COMPARED_RATE)
-    *scores, threshold = np.interp(-np.log(shares), -log_shares, edges).tolist()
+    *scores, threshold = np.interp(np.log(shares), log_rates, quantiles).tolist()
     # The log does not show which members clamp their scores and add noise.
     scale = SCORE_NOISE_DEVIATION * math.sqrt(2)
     hidden_rates = [math.erfc((threshold - min(score, max_score)) / scale) / 2 for score in scores]
-    is_alert = dequantize_scores(segment.codes) > threshold
+    is_alert = segment.codes >= quantize_scores(np.array([threshold]))
     alert_counts = np.bincount(np.arange(len(groups)).repeat(counts), is_alert, len(groups))
     rates = alert_counts[is_counted] / counts[is_counted]
     rate = max(np.average(rates, weights=groups["weight"][is_counted]), np.median(rates))
