@@ -1,19 +1,9 @@
 """See journal/bugs/client/steady-values-look-recent.md."""
 
-import numpy as np
 import pytest
 
 from fedauc.client.jobs.recent_values import list_recent_findings
-from testing.split_tables import FIRST_DAY, create_window, read_table, set_column
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the future rows are the newest day")
-def test_many_future_rows_do_not_make_an_incomplete_day_complete(tmp_path):
-    table = create_window(0, 11, 1500)
-    hours = (table["event_time"].to_numpy() - FIRST_DAY) // np.timedelta64(1, "h")
-    table = set_column(table, "hour", hours % 24)
-    is_kept = (hours < 9 * 24) | (hours % 24 < 7)  # The last two dates have only their first hours.
-    assert not list_recent_findings(read_table(tmp_path, table.filter(is_kept)), None)
+from testing.split_tables import create_window, read_table, set_column
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is periodic, as a weekday is")

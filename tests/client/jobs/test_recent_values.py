@@ -120,6 +120,24 @@ def test_future_rows_do_not_make_an_incomplete_day_complete(tmp_path, future_row
     assert not list_recent_findings(read_table(tmp_path, table), None)
 
 
+@pytest.mark.parametrize("incomplete_day_count", [2, 3])
+@pytest.mark.parametrize("end_hour", [4, 7, 11])
+@pytest.mark.parametrize("release_day_count", [0, 2, 5])
+def test_hours_of_several_incomplete_days_are_not_recent(
+    tmp_path, incomplete_day_count, end_hour, release_day_count
+):
+    day_count = 9 + incomplete_day_count
+    table = create_window(0, day_count, 1500)
+    hours = (table["event_time"].to_numpy() - FIRST_DAY) // np.timedelta64(1, "h")
+    is_released = hours // 24 >= day_count - release_day_count
+    table = set_column(table, "hour", hours % 24)
+    table = set_column(table, "night", np.where(hours % 24 < 7, table["x0"], np.nan))
+    table = set_column(table, "app", np.where(is_released, "v9", "v8"))
+    holdout = read_table(tmp_path, table.filter((hours < 9 * 24) | (hours % 24 < end_hour)))
+    columns = [item.column for item in list_recent_findings(holdout, None)]
+    assert columns == ["app"] * bool(release_day_count)
+
+
 def test_steady_column_is_not_recent_if_all_rows_are_among_the_newest(tmp_path):
     table = create_window(0, 2, 2000)[:2100]
     table = set_column(table, "rare", np.where(np.arange(2100) % 2, table["x0"], np.nan))

@@ -139,18 +139,20 @@ def _check_newest_values(column: str, block: FloatArray, days: Days) -> Iterator
 
 
 def _compute_daily_shares(matches: Mask, days: Days) -> NDArray[np.float64]:
-    """Return each value's share of the newest rows, as if they were at least a usual day's.
+    """Return each value's highest share of a usual day's row count, since the last such day.
 
-    An incomplete day has a higher share of some hours or banks, but no more rows of them. The days
-    before the newest rows are complete, so their plain share counts if it is higher.
+    An incomplete day has a higher share of some hours or banks, but no more rows of them. Any
+    number of the newest days may be incomplete.
     """
-    is_newest, counts = _mark_newest_rows(days), np.unique_counts(days).counts
-    row_count = max(is_newest.sum(), np.median(np.repeat(counts, counts)))
-    shares = matches[:, is_newest].sum(axis=1) / row_count
-    if len(earlier_rows := np.flatnonzero(~is_newest)):
-        rows = earlier_rows[_mark_newest_rows(days[earlier_rows])]
-        shares = np.maximum(shares, matches[:, rows].mean(axis=1))
-    return np.asarray(shares)
+    counts = np.unique_counts(days).counts
+    usual_row_count = np.median(np.repeat(counts, counts))
+    shares, remaining_rows, scale = np.zeros(len(matches)), np.arange(len(days)), 0.0
+    while scale < 1 and len(remaining_rows):
+        is_newest = _mark_newest_rows(days[remaining_rows])
+        rows, remaining_rows = remaining_rows[is_newest], remaining_rows[~is_newest]
+        scale = min(1, np.unique_counts(days[rows]).counts.max() / usual_row_count)
+        shares = np.maximum(shares, scale * matches[:, rows].mean(axis=1))
+    return shares
 
 
 def _is_periodic(has_value: Mask, days: Days, newest_share: float) -> bool:
