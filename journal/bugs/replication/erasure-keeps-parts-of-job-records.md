@@ -27,3 +27,14 @@
   Its seeds 0 to 399 had no violation, with 19,150 erased entries.
 - **Cost:** a new form of tombstone, which 0.5.0 would read as damage. After an upgrade, the leader reads the erased part of its log once more, and rewrites its tombstones in the archive. An erasure that 0.5.0 committed takes these rows at the first start.
 - **Left:** such a record goes by its own date, and not by that of a table that it reused.
+
+## An independent check of the remainders
+
+A model tester upgraded a deployment of 0.4.0 with three jobs, with and without an archive. One replica was down, and the others were killed within 20 ms of storing their tombstones in the metadata.
+Then a remainder was damaged on each of two replicas, the third was rolled back in half of the runs, and the cluster was restored from its archive or from one sealed log.
+In 12 runs, each replica's other entries kept their bytes, no file had a probe row, and `verify`, three exports and a new job succeeded. In ten of them, that job started warm.
+
+- **A bug, in no release:** zeros from exactly the end of a tombstone's own fields to the end of its remainder left a valid tombstone of the whole entry. The replica then exited at a replay with
+  `job 1 is not running`, and asked for no repair. With zeros from one byte later, it repaired the entry. A sector begins at that byte in one of 512 such records.
+- **Fix:** a tombstone with a remainder has another prefix. The same damage is now repaired from a peer. Seeds 0 to 199 of the workload `erasure` have no violation.
+- **Test:** `test_remainder_that_is_zeroed_from_any_offset_is_damaged`.

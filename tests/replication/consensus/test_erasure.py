@@ -158,6 +158,16 @@ def test_damaged_remainder_is_repaired_only_by_an_intact_copy(seed):
     assert read_log(ReadOnlyLog(disk)) == ERASED_ENTRIES
 
 
+def test_remainder_that_is_zeroed_from_any_offset_is_damaged():
+    disk, store = create_store()
+    fill_store(store)
+    erase_store(store)
+    copy, (first_index, record) = store.read_part(4, "data"), store.locate_record(4)
+    for offset in reversed(range(len(copy))):
+        disk.write(records.get_segment_name(first_index), record.data_offset + offset, [b"\0"])
+        assert records.read_data(disk, first_index, record) is None, offset
+
+
 def test_archive_that_an_earlier_release_has_erased_is_erased_again():
     cluster = ScriptedCluster(3, archive_url=URL)
     index = cluster.commit_entry(MIXED_ENTRY)

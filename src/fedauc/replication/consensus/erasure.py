@@ -15,7 +15,7 @@ from fedauc.replication.consensus.state import ReplicaState
 from fedauc.replication.contract import archive
 from fedauc.replication.contract.archive import ArchivedEntry, ArchiveTask
 from fedauc.replication.contract.interface import EntrySelector, EntryUnavailableError
-from fedauc.replication.contract.tombstone import add_remainder, is_tombstone
+from fedauc.replication.contract.tombstone import add_remainder, is_tombstone, strip_remainder
 from fedauc.replication.storage.store import LogStore
 
 _MAX_STEP_ENTRY_COUNT = 128
@@ -43,7 +43,7 @@ def advance_erasure(
         head = store.read_head(index)
         # Damage can make any entry start like an erasable one, and an erasable one like no entry.
         tombstone = store.locate_record(index)[1].header.tombstone
-        if is_erasable(head) is not False and not head.startswith(tombstone):
+        if is_erasable(head) is not False and strip_remainder(head) != tombstone:
             with suppress(EntryUnavailableError):
                 if result := is_erasable(data := store.read_part(index, "data")):
                     tombstones[index] = add_remainder(tombstone, b"" if result is True else result)

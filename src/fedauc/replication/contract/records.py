@@ -13,7 +13,12 @@ from xxhash import xxh3_64_digest, xxh3_128_digest
 
 from fedauc.replication.contract.filesystem import DIRECTORY, FileSystem, StorageError
 from fedauc.replication.contract.generation import INITIAL_DIGEST
-from fedauc.replication.contract.tombstone import create_tombstone, is_tombstone, parse_tombstone
+from fedauc.replication.contract.tombstone import (
+    create_tombstone,
+    is_tombstone,
+    parse_tombstone,
+    strip_remainder,
+)
 
 FORMAT_VERSION = 4
 METADATA_NAMES = ("metadata", "metadata.1", "metadata.2", "metadata.3")
@@ -71,7 +76,7 @@ class Metadata(msgspec.Struct, kw_only=True):
     def find_tombstone(self, header: "Header") -> bytes | None:
         """Return the entry's data if a crash may have interrupted its erasure."""
         tombstone = self.tombstones.get(header.entry_index)
-        return tombstone if tombstone and tombstone.startswith(header.tombstone) else None
+        return tombstone if tombstone and strip_remainder(tombstone) == header.tombstone else None
 
     def drop_generation_starts(self, first_index: int) -> None:
         starts = self.generation_starts
@@ -270,7 +275,7 @@ def read_data(filesystem: FileSystem, first_index: int, record: Record) -> bytes
     """Return the entry's data or its tombstone, or None if it is damaged."""
     header = record.header
     data = filesystem.read(get_segment_name(first_index), record.data_offset, header.data_bytes)
-    if data.startswith(header.tombstone) and len(data) == header.data_bytes:
+    if strip_remainder(data) == header.tombstone and len(data) == header.data_bytes:
         return parse_tombstone(data)
     return data if compute_digest(data) == header.data_digest else None
 

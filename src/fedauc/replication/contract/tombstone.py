@@ -4,7 +4,8 @@ It has the length and the digest of that data. So an erased entry keeps its head
 and equals a peer's copy that is not erased yet. In a segment, zeros fill the rest of the length.
 
 If only a part of the entry is erased, the tombstone ends with the *remainder*, which the
-application reads instead. The header's digest cannot verify it, so it has its own checksum.
+application reads instead. The header's digest cannot verify it, so it has its own checksum. Such a
+tombstone has another prefix, or else the loss of its remainder to zeros would leave a valid one.
 """
 
 import struct
@@ -12,6 +13,7 @@ import struct
 from xxhash import xxh3_128_digest
 
 _PREFIX = b"\xc1erased"  # No MessagePack value starts with the byte 0xc1.
+_REMAINDER_PREFIX = b"\xc1remain"  # It has the length of `_PREFIX`.
 _FIELDS = struct.Struct("<I16s")
 TOMBSTONE_BYTES = len(_PREFIX) + _FIELDS.size
 _REMAINDER_FIELDS = struct.Struct("<I16s")  # Its length, and a digest of the tombstone and of it.
@@ -25,6 +27,7 @@ def create_tombstone(data_bytes: int, data_digest: bytes) -> bytes:
 def add_remainder(tombstone: bytes, remainder: bytes) -> bytes:
     if not remainder:
         return tombstone
+    tombstone = _REMAINDER_PREFIX + tombstone[len(_PREFIX) :]
     digest = xxh3_128_digest(tombstone + remainder)
     return tombstone + _REMAINDER_FIELDS.pack(len(remainder), digest) + remainder
 
@@ -34,16 +37,21 @@ def get_remainder(tombstone: bytes) -> bytes:
 
 
 def is_tombstone(data: bytes) -> bool:
-    return data.startswith(_PREFIX)
+    return data.startswith((_PREFIX, _REMAINDER_PREFIX))
+
+
+def strip_remainder(data: bytes) -> bytes | None:
+    """Return the unverified result of `create_tombstone` that the start of `data` stands for."""
+    return _PREFIX + data[len(_PREFIX) : TOMBSTONE_BYTES] if is_tombstone(data) else None
 
 
 def parse_tombstone(data: bytes) -> bytes | None:
     """Return the tombstone of which `data` consists apart from trailing zeros, if it is intact."""
-    if not is_tombstone(data) or len(data) < TOMBSTONE_BYTES:
+    if (tombstone := strip_remainder(data)) is None or len(data) < TOMBSTONE_BYTES:
         return None
     length = int.from_bytes(data[TOMBSTONE_BYTES : TOMBSTONE_BYTES + 4], "little")
     remainder = data[REMAINDER_OFFSET : REMAINDER_OFFSET + length]
-    tombstone = add_remainder(data[:TOMBSTONE_BYTES], remainder)
+    tombstone = add_remainder(tombstone, remainder)
     return tombstone if data == tombstone.ljust(len(data), b"\0") else None
 
 
