@@ -42,12 +42,14 @@ class EvaluationWorkload(SystemWorkload):
         # By job ID, member index and edges. A member masks the same object again in each epoch.
         self._updates: dict[tuple[int, int, bytes], LocalUpdate] = {}
         self._layouts: dict[int, dict[bytes, Layout]] = {}  # By job ID and edges.
+        self._needs_version = False
         for member in self._members:
             member._compute_update = partial(self._compute_update, member._compute_update)
 
     def is_progress(self, entry: bytes) -> bool:
-        """The operator can submit only evaluations for a while, and those add no version."""
-        return super().is_progress(entry) or isinstance(decode_record(entry), EvaluationCommitted)
+        """Evaluations add no version, so the operator submits none once this has seen a result."""
+        self._needs_version |= isinstance(decode_record(entry), EvaluationCommitted)
+        return super().is_progress(entry)
 
     def check_results(self) -> None:
         super().check_results()
@@ -103,7 +105,7 @@ class EvaluationWorkload(SystemWorkload):
             return
         job = model.state.get_running_job()
         is_due = not job.evaluated_version if job else self._scheduler.draw_boolean(0.4)
-        if self._last_job_id or not (model.state.version and is_due):
+        if self._last_job_id or self._needs_version or not (model.state.version and is_due):
             super()._run_operator_step(host)
             return
         version = self._random.randint(1, model.state.version)

@@ -41,3 +41,11 @@ while evaluations committed. That check now also accepts an evaluation's result,
 | 75, 248, 325 | One member's rows were in only one of two sums | The same |
 
 No seed shows the cause of seed 659 now. `test_connected_member_that_never_answers_delays_an_evaluation_by_under_a_minute` is its expected failure. The workload accepts no more refusals than before.
+
+## An independent check of both changes
+
+- **The liveness check had become weaker.** In 89 of seeds 1,000 to 1,399, an evaluation's result satisfied it, so no version had to commit under the lasting faults. With an operator that can start no job under those faults, 4 of 20 seeds reported it.
+  The check requires a version again, within the same 10 s. The operator submits no further evaluation once the check has seen a result, so a schedule is unchanged until then. Now 10 of those 20 seeds report it.
+  Seeds 1,000 to 1,399 have the same 11 refusals as before, and no liveness violation.
+- **The rise in refusals did not repeat.** Of seeds 1,000 to 1,799, 14 have one with the second announcement, and 14 with it patched out. Of those, 7 and 10 follow a lost sum.
+  Repetitions of a lost sum rose from 140 to 172, so the longer window is real. Accepting such a repetition would reveal the absent member's rows.
