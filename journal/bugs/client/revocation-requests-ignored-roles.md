@@ -21,3 +21,5 @@ Refusing every serial while a replica is unreachable was rejected, because it wo
 
 **Tests.** tests/coordinator/api/test_key_requests.py. The tester's script for the analyst ran in an adapted copy. Its
 evaluation is now accepted, and then fails as it should, because the members have no new rows. The copy allows exactly that failure.
+
+**An independent check.** On a cluster, an operator without the roster was refused a stopped replica's serial, and could still revoke a member's.

@@ -7,3 +7,4 @@
 - **Fixes:** `status` also describes each model's running job, and `--json` has `running_jobs`. For a running job, the client marks the overdue members without an update as `missing`.
 - **Cost:** one more request for each running job.
 - **Test:** `tests/coordinator/jobs/test_waiting_jobs.py`.
+- **An independent check:** on a cluster with four of six members killed, both commands named those four for a waiting evaluation.

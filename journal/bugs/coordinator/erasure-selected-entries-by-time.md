@@ -16,3 +16,5 @@
 - **Cost:** about 20 bytes of state per chunk until its erasure. Each new leader writes the later tombstones to the archive again. A
   chunk that no job names goes with the table that its model could reuse, so a staged job may have to upload again.
 - **Test:** `test_erasure_takes_each_earlier_table_with_its_probe_rows_and_scores`.
+- **An independent check of the sender's time:** with a retention period of three minutes, an operator whose clock was 30 minutes behind submitted a running and a queued job. The erasure waited for both, also across a restart of
+  all replicas, and both finished. Their tables and the earlier one then went at once. So a table goes early by that clock's error. A clock that precedes the replicas' certificates cannot connect.

@@ -25,3 +25,5 @@
 - **Found on the way:** a result without any threshold's amount had still shown the leader the total amount, and the history omitted that.
 - **Tests:** `test_part_that_has_gained_one_row_is_withheld`, which was an expected failure, and `test_parts_stay_closed_until_their_row_counts_are_committed`.
 - **Cost:** one more commit in an evaluation with segments or amounts, and so a longer time in which a failover loses a sum. The log has the row count of a segment that its sketch then withholds.
+- **An independent check:** three members and an operator of 0.5.0, and three newer members, evaluated a warm start by segment and amount. The leader was killed after the first and after the second announcement.
+  Every evaluation finished with the exact row counts, and an AUC within 0.00001 of scikit-learn's.

@@ -19,3 +19,4 @@ The limit was chosen on seeds 100 to 139, in process. The second line has 5 or 1
 - **Result, on seeds 500 to 539:** 4 of 200 units lose a day, against 90 before. The four units above keep all days.
 - **Cost:** with a difference of 0.3, 44 of 80 inverted days are left out, against 57. With 0.6 or 1, all 160 still are. `member_faults --first-seed 200` gives its documented figures.
 - **Test:** `test_dated_days_of_reviewed_alerts_are_used_if_their_classes_are_alike`.
+- **An independent check,** in process, with 4 to 30 days of 1,000 rows: with 10 fraud rows a day, 20 of 36 inverted days are left out, against 21 before. With 3 or fewer, neither rule leaves one out.

@@ -29,4 +29,4 @@ so the ETag was each file's checksum. On a cluster, the evaluation of a fourth f
 The [fix for forbidden objects](forbidden-object-beside-a-source.md) had caused that.
 
 The sample now has the source's own objects, and first one of each size. So a source of several objects also reads none outside itself. A source of one object keeps the listing's sample.
-The test is `test_equal_objects_at_the_start_of_a_listing_hide_no_constant_etag`, and both cases pass on a cluster. The fix adds no request.
+The test is `test_equal_objects_at_the_start_of_a_listing_hide_no_constant_etag`, and both cases pass on a cluster. The fix adds no request. Another tester repeated both.
