@@ -12,3 +12,15 @@
   `tests/known_issues/test_changed_ids.py` has the first two.
 - **Cost:** an eighth of the new legitimate rows are hashed, which was not timed. The new rows of a file that is left out do not count either.
 - **Test:** `tests/member/test_changed_ids.py`. Twelve of its cases fail without the fix, and three check that equal new rows still count.
+
+## The first fix left out correct files
+
+- **Found by:** an independent model tester of that fix. No release had it.
+- **Symptom:** on a cluster, a bank had 40,000 card payments and a file of 300 ATM withdrawals with four amounts. Its next ATM file had only new IDs, and was left out with its 15 fraud rows.
+  In process, so was a file of monthly debits, and in one of three seeds an ordinary day after 80 warm starts on coarse columns.
+- **Causes:** the limit of 1% applied to all noted rows together, but the decision is about one file. The chance matches of several notes add up. A monthly debit repeats without being frequent in a short window.
+- **Fix:** a note also has the largest share of equal rows in any of its files. The rule needs the sum of those shares to be under 5%, and a quarter of the file's new fraud rows must match too.
+  The bank's ATM file now counts, while another bank's trained file with other IDs is still left out of the same evaluation.
+- **Rejected without a run:** the share of equal rows within the new file. One day has a thirtieth of the matches that a window has.
+- **Cost:** changed IDs count again in a file without fraud, and at a member with one file of many equal rows. The new fraud rows are hashed too. A file in which both classes recur is still left out, which is an expected failure.
+- **Tests:** the last three in `tests/member/test_changed_ids.py`, whose nine cases fail without this.

@@ -41,7 +41,7 @@ from fedauc.protocol.promoted_model import decode_stored_model
 from fedauc.training.contract.interface import MemberPlan
 from fedauc.wire import decode_strictly
 
-COPY_SAMPLE_STRIDE = 8  # The values of every eighth new legitimate row are compared with the notes.
+COPY_SAMPLE_STRIDES = 1, 8  # By class, between the new rows whose values are compared with notes.
 
 
 class RowCounter:
@@ -157,7 +157,7 @@ def _collect_file_error(errors: list[DataError]) -> Iterator[None]:
 class _FileCounts:
     def __init__(self) -> None:
         self.row_counts = np.zeros(2, np.int64)  # Of the ambiguous rows, and of the new ones.
-        self.copy_counts = np.zeros(2, np.int64)  # The arguments of `has_changed_ids`.
+        self.copy_counts = np.zeros((2, 2), np.int64)  # The arguments of `has_changed_ids`.
         self.fraud_hashes: dict[HashedColumns, list[Hashes]] = defaultdict(list)  # Of new rows.
 
 
@@ -239,10 +239,11 @@ class _RowReader:
                 has_noted_id, is_ambiguous, ids = self._row_filter.mark_rows(batch, columns, inputs)
                 is_new = ~(has_noted_id | is_ambiguous)
                 counts.row_counts += is_ambiguous.sum(), is_new.sum()
-                indexes = np.flatnonzero(is_new & ~labels)[::COPY_SAMPLE_STRIDE]
-                if spec.id_column and len(indexes):
-                    is_copy = self._row_filter.mark_equal_values(batch.take_rows(indexes))
-                    counts.copy_counts += is_copy.sum(), len(indexes)
+                for index, is_in_class in enumerate([labels, ~labels]):
+                    indexes = np.flatnonzero(is_new & is_in_class)[:: COPY_SAMPLE_STRIDES[index]]
+                    if spec.id_column and len(indexes):
+                        is_copy = self._row_filter.mark_equal_values(batch.take_rows(indexes))
+                        counts.copy_counts[:, index] += is_copy.sum(), len(indexes)
                 if len(indexes := np.flatnonzero(is_new & labels)):
                     fraud_rows = batch.take_rows(indexes)
                     for item in self._hashed_columns:

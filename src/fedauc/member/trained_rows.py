@@ -6,7 +6,8 @@ trained must exist and be comparable, or else the member declines.
 
 Rows with IDs are equal if their IDs are. Other rows are equal if their values are, even by chance.
 Chance matches are the frequent rows, so leaving out many would bias a result. Then the member
-declines. If equal rows are rare, a file with many under other IDs has been exported again.
+declines. If equal rows are rare in every noted file, a file with many of both classes under other
+IDs has been exported again.
 
 A note is named by the version on which the member first joined the job, and by its ID. It holds
 checksums and 64-bit hashes, and no cell value.
@@ -23,7 +24,7 @@ from weakref import WeakKeyDictionary
 import msgspec
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from fedauc.data.batches.batch import Batch
 from fedauc.data.batches.merging import merge_small_batches
@@ -45,7 +46,10 @@ TRAINED_DIRECTORY = "trained"
 FORMAT_VERSION = 2
 MAX_JOB_COUNT = 128
 MAX_CHANCE_SHARE = 0.01  # Of the new rows, which may be left out because they match by chance.
-MAX_COPY_SHARE, MIN_COPY_COUNT = 0.25, 8  # Of a sample of a file's legitimate rows with new IDs.
+MAX_COPY_SHARE = 0.25  # Of each class of a file's rows with new IDs.
+MIN_COPY_COUNTS = 1, 8  # By class.
+MAX_FILE_CHANCE_SHARE = MAX_COPY_SHARE / 5  # Sampling error cannot multiply it by five.
+MIN_FILE_ROW_COUNT = 64  # A smaller file's share of equal rows is mostly sampling error.
 _NAME_PATTERN = "[0-9]" * 10 + "-*[0-9]"
 _HASHED_ROW_COUNT, _HASHED_CELL_COUNT = 1 << 16, 1 << 22  # Both are limits per call.
 _ID_HASH_STEP = 1 << 12  # Divides each result of `convert_to_hashes`.
@@ -78,6 +82,8 @@ class TrainedRows(msgspec.Struct, frozen=True):
     # chance that a new row equals a noted one. In format 1, it is the larger share of both classes.
     copied_share: float = 0.0
     format_version: int = FORMAT_VERSION
+    # That estimate for the file in which it is largest. A union has the sum, which bounds it.
+    file_copied_share: float = 0.0
 
     def merge_rows(self, other: "TrainedRows") -> "TrainedRows":
         row_sets = {item.key: item for item in self.row_sets}
@@ -90,8 +96,13 @@ class TrainedRows(msgspec.Struct, frozen=True):
                 _merge_hashes([known.part_hashes, item.part_hashes]),
             )
         row_hashes = _merge_hashes([self.row_hashes, other.row_hashes])
-        share = max(self.copied_share, other.copied_share)
-        return TrainedRows(self.files | other.files, list(row_sets.values()), row_hashes, share)
+        return TrainedRows(
+            self.files | other.files,
+            list(row_sets.values()),
+            row_hashes,
+            max(self.copied_share, other.copied_share),
+            file_copied_share=self.file_copied_share + other.file_copied_share,
+        )
 
 
 class TrainedRowFilter:
@@ -152,13 +163,17 @@ class TrainedRowFilter:
             is_equal |= _match_hashes(item.value_hashes, item.key.hash_values(batch))
         return is_equal
 
-    def has_changed_ids(self, copy_count: int, sample_size: int) -> bool:
-        """The counts are those of `mark_equal_values`, in a file's new legitimate rows.
+    def has_changed_ids(self, copy_counts: ArrayLike, sample_sizes: ArrayLike) -> bool:
+        """The counts are those of `mark_equal_values`, in each class of a file's new rows.
 
-        Fraud rows are no evidence, because an attack can repeat one row.
+        One class is no evidence, because an attack can repeat a row, and so can a monthly debit.
         """
-        is_unusual = copy_count >= max(MIN_COPY_COUNT, MAX_COPY_SHARE * sample_size)
-        return is_unusual and self._copied_share <= MAX_CHANCE_SHARE
+        limits = np.maximum(MIN_COPY_COUNTS, np.multiply(MAX_COPY_SHARE, sample_sizes))
+        return (
+            bool(np.all(limits <= copy_counts))
+            and self._copied_share <= MAX_CHANCE_SHARE
+            and self._rows.file_copied_share <= MAX_FILE_CHANCE_SHARE
+        )
 
     def check_chance_matches(self, ambiguous_row_count: int, new_row_count: int) -> None:
         """Raise if over `MAX_CHANCE_SHARE` of the new rows may match by chance."""
@@ -178,7 +193,7 @@ class TrainedRowFilter:
         if (known := self._masked_parts.get((item.key, int(mask)))) is None:
             hashes = np.frombuffer(item.part_hashes, np.uint64) & mask
             known = self._masked_parts[item.key, int(mask)] = _merge_hashes([hashes])
-            self._copied_share = max(self._copied_share, _compute_copied_share([hashes]))
+            self._copied_share = max(self._copied_share, _compute_copied_shares([hashes])[0])
         return _match_hashes(known, item.key.hash_values_and_parts(batch)[1] & mask)
 
 
@@ -191,9 +206,10 @@ def describe_trained_rows(partitions: Sequence[Partition], spec: FeatureSpec) ->
     hashes = {item: _value_hashes[item][1] for item in partitions}
     values, parts = (_merge_hashes(x[i:][:1] for x in hashes.values()) for i in range(2))
     files = {item.checksum: item for item in partitions}
-    share = _compute_copied_share(hashes[x][0, x.sample_sizes[0] :] for x in files.values())
+    samples = [hashes[item][0, item.sample_sizes[0] :] for item in files.values()]
+    share, file_share = _compute_copied_shares(samples)
     row_sets = [RowSet(key, _merge_hashes(ids), values, parts)]
-    return TrainedRows(set(files), row_sets, copied_share=share)
+    return TrainedRows(set(files), row_sets, copied_share=share, file_copied_share=file_share)
 
 
 def hash_partitions(partitions: Iterable[Partition], key: RowKey) -> None:
@@ -213,9 +229,15 @@ def hash_partitions(partitions: Iterable[Partition], key: RowKey) -> None:
         hashes = hashes[:, len(item.sample) :]
 
 
-def _compute_copied_share(parts: Iterable[Hashes]) -> float:
-    counts = np.unique_counts(np.concatenate([np.empty(0, np.uint64), *parts])).counts
-    return float(counts[counts > 1].sum() / max(counts.sum(), 1))
+def _compute_copied_shares(parts: Sequence[Hashes]) -> tuple[float, float]:
+    """Return the share of all hashes that equal another, and the largest such share of a part."""
+    values, counts = np.unique_counts(np.concatenate([np.empty(0, np.uint64), *parts]))
+    share = float(counts[counts > 1].sum() / max(counts.sum(), 1))
+    if share > MAX_CHANCE_SHARE:  # No rule needs the parts' shares, whose search would be slow.
+        return share, share
+    copies = values[counts > 1].tobytes()
+    shares = (_match_hashes(copies, x).sum() / max(len(x), MIN_FILE_ROW_COUNT) for x in parts)
+    return share, float(max(shares, default=0))
 
 
 class TrainedRowNotes:
