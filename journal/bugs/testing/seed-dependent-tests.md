@@ -60,4 +60,4 @@ The other cases in `tests/screening`, `tests/trees` and `tests/training/quality`
 | `test_noise_in_the_cells_spends_the_budget` | 11 of 12 cases | .52; .5 |
 | `test_small_relative_error_of_the_fraud_sums_has_a_bounded_effect` | 6 of 9 cases | .107; .1 |
 | `test_net_offset_is_bounded_for_any_division_among_members`, for a large set's padding in the leaves | 3 of 4 | .0102; .01. It held on 60 further seeds |
-| `test_scores_of_the_pattern_do_not_oscillate_in_a_warm_start`, in `tests/training/leader` | 12 of 15 cases | Not traced |
+| `test_scores_of_the_pattern_do_not_oscillate_in_a_warm_start`, in `tests/training/leader` | 12 of 15 cases | A mean change of .24; .2. All three were on one stream |
