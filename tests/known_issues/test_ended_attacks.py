@@ -1,4 +1,4 @@
-"""An attack that has left the members' windows resembles the fraud of an absent member."""
+"""An attack that has left the members' windows lowers the step rows' fraud rates."""
 
 from itertools import islice
 
@@ -8,13 +8,6 @@ import pytest
 from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
 from fedauc.trees.columns import FOLD_COUNT, list_plain_inputs
 from testing.boosting import run_boosting
-from tests.trees.one_sided_bank import ABSENCE, find_blocked_columns
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the absent member could hold it")
-def test_attack_of_an_absent_members_size_blocks_no_feature():
-    assert not find_blocked_columns(450, ABSENCE, seed=0)
-
 
 DILUTION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the attack hides the gain")
 

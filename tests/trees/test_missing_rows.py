@@ -4,12 +4,15 @@ from itertools import islice
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from fedauc.algorithms.scores import GRID
-from fedauc.training.boosting.protection import BoostingPlanner
+from fedauc.training.boosting.protection import BoostingPlanner, BoostingProblem, ClassMeans
+from fedauc.training.contract.boosting_broadcast import BoostingBroadcast
 from fedauc.training.contract.interface import TrainingPlan
 from fedauc.training.leader.sum_planner import PlannerState
+from fedauc.trees.columns import BIN_COUNT
+from fedauc.trees.encoding import encode_value
 from fedauc.trees.grower import plan_round, start_growth
 from fedauc.trees.missing_rows import StepMeans, record_biased_columns
 from fedauc.trees.rows import ScoredRows
@@ -29,6 +32,18 @@ from tests.trees.one_sided_bank import (
 from tests.trees.support import draw_shifted_classes
 
 DEPARTURE_VERSION, LAST_VERSION = 11, 20
+
+
+def start_single_column():
+    rows = draw_shifted_classes(0, (0, 4000))[1:] * 2  # Each cell has a tenth of each class.
+    growth = start_growth(RULE_FEATURES[:1], rows, seed=0)
+    step_rows = [
+        ScoredRows(item, np.zeros(len(item), np.float32), is_training=True) for item in rows
+    ]
+    for item in step_rows:
+        item.apply_increment(growth.increment)
+    request = plan_round(growth.state, np.full((2, len(GRID)), 1 / len(GRID)), (4000, 4000))
+    return decode_state(growth.state), request, step_rows
 
 
 def measure_auc_loss(consortium, seed=0, **options):
@@ -63,6 +78,10 @@ def test_attack_that_only_the_table_has_blocks_no_feature(outages, seed):
     assert not find_blocked_columns(900, outages, seed)
 
 
+def test_attack_of_an_absent_members_size_blocks_no_feature():
+    assert not find_blocked_columns(450, ABSENCE, seed=0)
+
+
 @pytest.mark.parametrize("has_ceilings", [False, True])
 @pytest.mark.parametrize("kept_share", [None, 0, 0.1])
 def test_sums_lack_the_rows_of_a_member_that_is_down_or_depleted(has_ceilings, kept_share):
@@ -84,19 +103,12 @@ def test_sums_lack_the_rows_of_a_member_that_is_down_or_depleted(has_ceilings, k
 @pytest.mark.parametrize("class_index", [0, 1])
 def test_cell_that_members_lack_in_one_class_is_biased_without_a_residual(class_index, is_missing):
     """The step rows fill the cell, and the network has already balanced it."""
-    rows = draw_shifted_classes(0, (0, 4000))[1:] * 2  # The cell has a tenth of each class.
-    growth = start_growth(RULE_FEATURES[:1], rows, seed=0)
-    step_rows = [
-        ScoredRows(item, np.zeros(len(item), np.float32), is_training=True) for item in rows
-    ]
-    for item in step_rows:
-        item.apply_increment(growth.increment)
-    request = plan_round(growth.state, np.full((2, len(GRID)), 1 / len(GRID)), (4000, 4000))
+    state, request, step_rows = start_single_column()
     step_shares = np.full((2, request.length), 1 / request.length)
     step_shares[class_index, 1] *= 2.5 if is_missing else 1
     masses = np.full(request.length, 4000 / request.length)
     sums = OpenedSums(0 * masses, masses, np.zeros(1), total_mass=4000, ridge=5)
-    state, step = decode_state(growth.state), StepMeans(step_shares, 0.55, np.full(2, 0.2))
+    step = StepMeans(step_shares, 0.55, np.full(2, 0.2))
     record_biased_columns(state, request, sums, step_rows, step)
     assert state.is_biased.tolist() == [is_missing]
 
@@ -108,3 +120,46 @@ def test_false_sum_does_not_block_a_feature_in_later_rounds(missing_share):
 
 def test_weaker_difference_keeps_a_feature_blocked_while_members_are_missing():
     assert list_blocked_rounds(0.03, [0.15, 1, 0.15]) == [False, True, True]
+
+
+@pytest.mark.parametrize(("bank_row_count", "is_missing"), [(20, False), (100, True)])
+def test_absence_of_a_bank_with_a_hundredth_of_the_rows_counts(bank_row_count, is_missing):
+    row_counts = np.array([(1000, 2500)] * 4 + [(0, bank_row_count)])
+    plan = TrainingPlan(SETTINGS, 8, 0, list(map(tuple, (2 * row_counts).tolist())), b"")
+    planner = BoostingPlanner(plan, draw_shifted_classes(0, (100, 100)), row_counts, PlannerState())
+    for member_count in (5, 4):
+        planner.participation.record_updates(np.arange(member_count), row_counts[:member_count])
+    _, request, step_rows = start_single_column()
+    problem = BoostingProblem(
+        BoostingBroadcast(0, (1, 1), (0, 0), (0, 0), None, b""),
+        request,
+        step_rows,
+        np.ones((2, request.length)),
+    )
+    step = planner.create_step_means(
+        problem, ClassMeans(problem.step_means * [[1], [3]], (1, 1), (0, 0))
+    )
+    assert step.missing_shares.any() == is_missing
+    assert step.mass_ratios.tolist() == [1, 3]
+
+
+@pytest.mark.parametrize(("mass_ratio", "is_biased"), [(1, True), (3, False)])
+def test_cell_with_all_the_step_rows_amount_is_not_biased_by_their_lower_mass(
+    mass_ratio, is_biased
+):
+    """The members have half of the step rows' legitimate share of a cell."""
+    state, request, step_rows = start_single_column()
+    step_shares = np.full((2, request.length), 1 / request.length)
+    fraud, legitimate = 400_000 * step_shares
+    legitimate[1] /= 2
+    sums = OpenedSums(fraud - legitimate, (fraud + legitimate) / 2, np.zeros(1), 400_000, 5)
+    step = StepMeans(step_shares, 0.9, np.full(2, 0.3), np.array([1, mass_ratio]))
+    record_biased_columns(state, request, sums, step_rows, step)
+    assert state.is_biased.tolist() == [is_biased]
+
+
+def test_biased_column_of_a_state_without_distorted_bins_has_all_of_them():
+    """That is a state of 0.5.0."""
+    fields = asdict(start_single_column()[0]) | {"is_biased": np.ones(1, np.bool_)}
+    del fields["distorted_bins"]
+    assert decode_state(encode_value(fields)).distorted_bins.sum() == 2 * BIN_COUNT

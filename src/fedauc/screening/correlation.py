@@ -149,7 +149,7 @@ def _compute_factors(evidence: Vector) -> Vector:
     return np.asarray(factors * (largest < MAX_EVIDENCE))
 
 
-def _estimate_masses(inputs: CorrelationInputs) -> Vector:
+def estimate_masses(inputs: CorrelationInputs) -> Vector:
     """Shrink each term's mass towards the step rows', as far as privacy noise dominates it.
 
     A class that is one group has no `typical_norms` to measure that noise, and gets the step rows'.
@@ -171,7 +171,7 @@ class Contributions(NamedTuple):
 def compute_contributions(inputs: CorrelationInputs, multipliers: Vector) -> Contributions | None:
     """Return None for a sum without both classes."""
     products, class_weights, _, step = inputs
-    weights, masses = class_weights * multipliers[:, None], _estimate_masses(inputs)
+    weights, masses = class_weights * multipliers[:, None], estimate_masses(inputs)
     if not (weights * masses).any(axis=0).all():
         return None
     totals = np.maximum(

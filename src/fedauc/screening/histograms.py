@@ -23,10 +23,12 @@ from fedauc.screening.correlation import (
     CORRELATION_PARTS,
     VECTOR_PARTS,
     CorrelationInputs,
+    estimate_masses,
     update_correlation_factors,
 )
 from fedauc.screening.findings import EVIDENCE_KEY, record_evidence
 from fedauc.screening.interface import CELLS, MULTIPLIER_DENOMINATOR, SUPPORT
+from fedauc.screening.masses import compute_mass_factors
 from fedauc.screening.messages import UPDATE_DTYPE, ScreeningReply, ScreeningRequest
 from fedauc.screening.noise import NoiseScreen
 from fedauc.screening.norm import NormScreen
@@ -44,7 +46,7 @@ SHARED_BUDGETS = 0.1, 0.75, 1.5
 # Up to this multiple of a limit, an update keeps the effect of one at the limit. With less, the
 # model would fit an unusual honest member worse, and its excess would grow.
 MAX_CLIPPED_EXCESS = 3.0
-MIN_EVIDENCE_EXCESS = 4.0
+MIN_EVIDENCE_EXCESS, MAX_EXCUSED_MASS_RATIO = 4.0, 3.0
 # In multiples of a limit. One round's leaves can single out an honest member's region.
 MAX_CREDIT, CREDIT_PER_ROUND, CREDIT_UNIT = 4.0, 1 / 8, 1 / 32
 LEAST_MULTIPLIER = 1 / MULTIPLIER_DENOMINATOR
@@ -89,9 +91,10 @@ def screen_histograms(request: ScreeningRequest, products: Vector) -> ScreeningR
     multipliers += confirmed_shares * removed_weights
     if NormScreen.name in states:
         is_lowered = ~is_restored & (confirmed_shares == 0)
-        reasons = _record_findings(terms, states[EVIDENCE_KEY], is_lowered)
+        reasons = _record_findings(terms, states[EVIDENCE_KEY], is_lowered, inputs)
     multipliers = multipliers.clip(floors)
     if inputs:
+        multipliers *= compute_mass_factors(inputs, multipliers)
         multipliers *= update_correlation_factors(states, inputs, multipliers, is_exempt)
     numerators = np.rint(MULTIPLIER_DENOMINATOR * multipliers).astype(np.uint8)
     for has_class in updates["class_weights"].T > 0:
@@ -127,16 +130,24 @@ def _compute_costs(terms: Terms) -> Vector:
 
 
 def _record_findings(
-    terms: Terms, evidence_counts: NDArray[np.uint8], is_lowered: NDArray[np.bool_]
+    terms: Terms,
+    evidence_counts: NDArray[np.uint8],
+    is_lowered: NDArray[np.bool_],
+    inputs: CorrelationInputs | None,
 ) -> dict[int, str]:
     """Name a member whose own norms keep exceeding their limits by `MIN_EVIDENCE_EXCESS`.
 
     The support is no evidence, because a large honest member proposes much of the values itself.
+    Rules that learn a lowered bank's absence raise its legitimate mass, and so its norms. That mass
+    raises the threshold, by at most `MAX_EXCUSED_MASS_RATIO`.
     """
     own_excesses, legitimate_excesses = (
         _compute_ratios(terms, is_counted)[:, :-1].max(axis=1)
         for is_counted in (~terms.is_grouped, np.array([False, True]))
     )
+    if inputs:
+        mass_ratios = estimate_masses(inputs)[:, 1] / inputs.step.masses[1]
+        own_excesses /= mass_ratios.clip(1, MAX_EXCUSED_MASS_RATIO)
     has_evidence = is_lowered & (own_excesses > MIN_EVIDENCE_EXCESS)
     is_finding = record_evidence(evidence_counts, has_evidence, np.zeros_like(has_evidence))
     # A pattern's holder has unusual fraud rows, but ordinary legitimate ones.

@@ -88,6 +88,14 @@ class RoundRequest(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields
         return np.asarray(cell_maps)
 
     @cached_property
+    def has_bins(self) -> NDArray[np.bool_]:
+        """[segment_count, BIN_COUNT]: whether a row in the segment's probe can have the bin."""
+        bins, segments = np.arange(BIN_COUNT), self.segments
+        has_bins = (segments.lows[:, None] <= bins) & (bins <= segments.highs[:, None])
+        has_bins[:, MISSING_BIN] = segments.has_missing
+        return np.asarray(has_bins)
+
+    @cached_property
     def length(self) -> int:
         return int(self.cell_starts[-1])
 

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.trees.columns import FeatureInputs, count_codes
+from fedauc.trees.columns import BIN_COUNT, FeatureInputs, count_codes
 from fedauc.trees.encoding import decode_value, encode_value
 from fedauc.trees.nodes import MASK_BYTES, MAX_DEPTH, NO_COLUMN, Nodes
 
@@ -86,6 +86,13 @@ class GrowerState(msgspec.Struct, kw_only=True):
     queue: Candidates
     counts: Counts | None = None
     gains: list[float] = []  # By round: see `grower.py`.
+    # bool [column_count, 2, BIN_COUNT]: the sums lack the bin's rows of that class.
+    distorted_bins: np.ndarray = msgspec.field(default_factory=lambda: np.empty(0, np.bool_))
+
+    def __post_init__(self) -> None:
+        """0.5.0 stored no bins, so all bins of its biased columns are tested again."""
+        if self.distorted_bins.ndim == 1:
+            self.distorted_bins = np.tile(self.is_biased[:, None, None], (1, 2, BIN_COUNT))
 
     def has_found_gain(self) -> bool:
         return sum(self.gains) >= TRIAL_ROUND_COUNT * MIN_TRIAL_GAIN

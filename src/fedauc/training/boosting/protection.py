@@ -31,7 +31,6 @@ from fedauc.training.leader.participation import Participation
 from fedauc.training.leader.planner import MAX_SCORE_QUANTILES, MAX_SUM_NORM_RATIO
 from fedauc.training.leader.rotation_planner import BOOSTING_POLICY
 from fedauc.training.leader.sum_planner import (
-    NEGLIGIBLE_SHARE,
     PlannedSum,
     PlannerState,
     SumPlanner,
@@ -41,6 +40,9 @@ from fedauc.training.member.shared_scores import hide_scores
 from fedauc.trees.missing_rows import StepMeans
 from fedauc.trees.request import RoundRequest, decode_request, encode_request
 from fedauc.trees.rows import ScoredRows
+
+# Of a class. Rules can learn the absence of one small bank, and would then raise its rows' scores.
+MIN_MISSING_SHARE = 0.004
 
 
 class BoostingProblem(NamedTuple):
@@ -205,10 +207,15 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         deviations = member_share * np.sqrt(variances) * row_counts
         return ClassMeans(values.astype(np.float32), row_counts, tuple(deviations.tolist()))
 
-    def create_step_means(self, problem: BoostingProblem) -> StepMeans:
+    def create_step_means(self, problem: BoostingProblem, means: ClassMeans) -> StepMeans:
         shares = self.participation.compute_missing_shares(self._usual_rows)
         member_share = self.weigh_sources(problem.broadcast.sum_noise)[0]
-        return StepMeans(problem.step_means, member_share, shares * (shares > NEGLIGIBLE_SHARE))
+        masses, step_masses = (
+            compute_class_masses(problem.request, values)
+            for values in (means.values, problem.step_means)
+        )
+        shares *= shares > MIN_MISSING_SHARE
+        return StepMeans(problem.step_means, member_share, shares, masses / step_masses)
 
     def limit_histograms(
         self, step_rows: Sequence[ScoredRows], histograms: NDArray[np.float64]
