@@ -49,3 +49,5 @@ No seed shows the cause of seed 659 now. `test_connected_member_that_never_answe
   Seeds 1,000 to 1,399 have the same 11 refusals as before, and no liveness violation.
 - **The rise in refusals did not repeat.** Of seeds 1,000 to 1,799, 14 have one with the second announcement, and 14 with it patched out. Of those, 7 and 10 follow a lost sum.
   Repetitions of a lost sum rose from 140 to 172, so the longer window is real. Accepting such a repetition would reveal the absent member's rows.
+- **Nine refusals after a lost sum were traced,** among them seeds 7320015 and 7320042. In six, a member of that sum was disconnected when the repetition closed. In three, the repetition's screening
+  excluded a class of such a member. So waiting for absent members could remove at most two thirds of them.
