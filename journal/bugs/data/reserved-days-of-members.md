@@ -31,3 +31,11 @@
 - **No fix is possible** for a chargeback whose transaction is not in the member's files, because only its directory then has a date. If the held-out table
   itself dates fraud by its arrival, the report filter keeps those rows from training, and its matches end the warm starts. That was not run.
 - **Tests:** `tests/data/splitting/test_directory_ids.py`.
+
+### Independent check
+
+- **A regression, fixed:** each file searched for the fraud IDs of all files. With 3,000 files and 120,000 fraud rows, a job from the cache took 13 to 15 s of CPU time, against 1.0 to 1.2 s before the fix.
+  A small file now searches for its own IDs, which takes 1.8 to 1.9 s (two runs each; `test_file_of_any_size_finds_exactly_its_keys` checks the result, not the time).
+- **False matches grow with the files:** in that source, the fraud rows were 3 fewer than 91,713.
+- **Upgrade:** one cluster ran warm jobs with release 0.5.0, then with its members and new replicas, then with members before and after the fix on the same cache directory. Only the last reported no `shared_rows`.
+  With IDs as `17.0` or `17,0` in the table and integers at the members, every job stayed warm. NumPy's `%.18e` in both widened the interval of an AUC difference from about .005 to .020, as the smaller report implies.

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedauc.data.features.spec import FeatureSettings
 from fedauc.data.holdout.reading import read_holdout
 from fedauc.data.partitions.loading import load_member_rows
+from fedauc.data.splitting.directory_ids import DirectoryIds, encode_key_gaps
 from fedauc.deployment.config import MemberConfig, ReplicaAddress, save_config
 from fedauc.member import partition_cache
 from fedauc.member.data_loader import DataLoader
@@ -92,3 +93,13 @@ def test_member_moves_late_labels_from_its_cache(tmp_path, monkeypatch, spec, ha
         assert not checked.faults and list_rows(checked.rows) == list_rows(expected.rows)
         # An evaluation leaves out the noted IDs, which therefore must not be reserved ones.
         assert checked.trained_rows.row_sets == expected.trained_rows.row_sets
+
+
+@pytest.mark.parametrize("row_count", [0, 1, 300, 50_000])
+def test_file_of_any_size_finds_exactly_its_keys(row_count):
+    generator = np.random.default_rng(row_count)
+    own_keys = np.sort(generator.random(row_count))
+    keys = np.union1d(own_keys[::7], generator.random(10_000))
+    ids = DirectoryIds(0, False, own_keys[::2], encode_key_gaps(own_keys))
+    np.testing.assert_array_equal(keys[ids.find_key_indexes(keys)], own_keys[::7])
+    np.testing.assert_array_equal(ids.select_fraud_keys(keys), own_keys[::14])

@@ -310,9 +310,7 @@ def remove_reserved_fraud_rows(partitions: Sequence[Partition]) -> list[Partitio
     """Return one partition for each of `partitions`, which are all files of a source."""
     keys = find_reserved_keys([item.directory_ids for item in partitions if item.directory_ids])
     return [
-        item.remove_fraud_rows(np.intersect1d(keys, ids.fraud_keys, assume_unique=True))
-        if (ids := item.directory_ids)
-        else item
+        item.remove_fraud_rows(ids.select_fraud_keys(keys)) if (ids := item.directory_ids) else item
         for item in partitions
     ]
 

@@ -23,10 +23,21 @@ class DirectoryIds(NamedTuple):
     fraud_keys: Keys  # Sorted and distinct.
     key_gaps: NDArray[np.uint32]  # Between the sorted, rounded keys of both classes.
 
-    def match_keys(self, keys: Keys) -> NDArray[np.bool_]:
+    def find_key_indexes(self, keys: Keys) -> NDArray[np.intp]:
+        """Return the indexes of the sorted `keys` that the file has."""
         known = self.key_gaps.cumsum(dtype=np.int64)
-        rounded = _round_keys(keys, len(known))
-        return np.asarray(known.searchsorted(rounded, "right") > known.searchsorted(rounded))
+        if len(known) < len(keys):  # With many files, a search for all `keys` would be quadratic.
+            scale = _MEAN_GAP * len(known)
+            starts, ends = (keys.searchsorted((known + margin) / scale) for margin in (-1, 2))
+            counts = ends - starts
+            indexes = np.repeat(ends - counts.cumsum(), counts) + np.arange(counts.sum())
+        else:
+            indexes = np.arange(len(keys))
+        return np.asarray(indexes[_mark_known(_round_keys(keys[indexes], len(known)), known)])
+
+    def select_fraud_keys(self, keys: Keys) -> Keys:
+        """Return the `fraud_keys` that are among the sorted `keys`."""
+        return self.fraud_keys[_mark_known(self.fraud_keys, keys)]
 
 
 def encode_key_gaps(keys: Keys) -> NDArray[np.uint32]:
@@ -39,8 +50,13 @@ def find_reserved_keys(files: Sequence[DirectoryIds]) -> Keys:
     keys = np.unique(np.concatenate([np.empty(0), *(file.fraud_keys for file in files)]))
     is_reserved = np.zeros(len(keys), np.bool_)
     for file in sorted(files, key=lambda file: -file.day):
-        is_reserved[file.match_keys(keys)] = file.is_reserved
+        is_reserved[file.find_key_indexes(keys)] = file.is_reserved
     return keys[is_reserved]
+
+
+def _mark_known(values: NDArray[np.number], known: NDArray[np.number]) -> NDArray[np.bool_]:
+    """Unlike `np.isin`, this does not sort `known`, which must be sorted already."""
+    return np.asarray(known.searchsorted(values, "right") > known.searchsorted(values))
 
 
 def _round_keys(keys: Keys, key_count: int) -> NDArray[np.int64]:
