@@ -1,9 +1,19 @@
 """See journal/bugs/client/steady-values-look-recent.md."""
 
+import numpy as np
 import pytest
 
 from fedauc.client.jobs.recent_values import list_recent_findings
-from testing.split_tables import create_window, read_table, set_column
+from testing.split_tables import FIRST_DAY, create_window, read_table, set_column
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the newest rows include a full day")
+def test_hours_of_three_small_incomplete_days_are_not_recent(tmp_path):
+    table = create_window(0, 45, 250)
+    hours = (table["event_time"].to_numpy() - FIRST_DAY) // np.timedelta64(1, "h")
+    table = set_column(table, "night", np.where(hours % 24 < 7, table["x0"], np.nan))
+    is_kept = (hours < 42 * 24) | (hours % 24 < 7)
+    assert not list_recent_findings(read_table(tmp_path, table.filter(is_kept)), None)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is periodic, as a weekday is")

@@ -12,3 +12,5 @@
   Of 150 steady tables with incomplete days, uneven volumes and seven columns, one has findings, with and without the fix. The three presets have none.
 - **Cost:** a value that truly changes the alert rate threefold delays the promotion until three quarters of the days have it, instead of half. One `fedauc promote` settles that.
 - **Tests:** `test_values_of_the_newest_days_are_found`, `test_newest_release_is_measured_without_the_one_before_it` and `test_window_between_two_incomplete_days_has_no_recent_values`.
+- **Independent check:** 120 further steady tables with one incomplete day had the same three findings, all of weekdays or weekends, with and without the fix. Two incomplete days gave more false findings,
+  which is [fixed](steady-values-look-recent.md#several-incomplete-days). All eight daily jobs of the `cards` preset were promoted, and `promotion_faults --seed 77 --repeats 1` promoted none of its 22 wrong tables.

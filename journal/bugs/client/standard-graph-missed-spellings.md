@@ -13,3 +13,5 @@
   evaluator were run.
 - **Limit:** a text is read up to 40 characters, or the longest listed value. So a code behind 40 zeros is unknown. Surrounding spaces and punctuation do not count.
 - **Tests:** `test_standard_graph_equals_predict_for_random_texts` and `test_onnx_equals_predict_for_random_spellings`.
+- **Independent check:** both graphs of a model with rules and two public columns equalled `predict` on 8,100 rows with changed spellings. One call with 200,000 distinct unknown texts took 9.3 s and 1.7 GB,
+  against 0.6 s and 0.5 GB before. Listed texts cost no more, and 100 texts of 100,000 characters took 0.06 s. A listed value of 200 characters gave a file of 4.3 MB that loads in 1.7 s (one run each).

@@ -32,7 +32,7 @@
 | 3 | 100 | 176, 23 | 345, 326 |
 
 - **Cost:** a value that rises only on days with few rows can be missed, because its row count does not rise.
-- **Left:** with three incomplete days, some hours still count as recent. The 256 newest rows of a small table can include a complete day.
+- **Left:** with three incomplete days, some hours still count as recent. The 256 newest rows of a small table can include a complete day (`tests/known_issues/test_recent_values.py`).
 - **Test:** `test_hours_of_several_incomplete_days_are_not_recent`.
 
 ## Open: the day of the month

@@ -42,6 +42,9 @@ The threshold was interpolated in the table's histogram of 32 bins, and could li
 The rule now takes the table's recorded thresholds, and counts the rows that tie with one. The same ten jobs have ratios of 2.2 or more
 (`test_tied_or_concentrated_scores_do_not_lower_the_ratio`). A model with such ties hides unreported fraud from the rule.
 
+Other ratios hardly changed. Correct tables had 0.97 to 1.90: the demo, the flights, three `mixed` tables, and the four window tables with 4 to 24 rounds. Of 13 harmful jobs with unreported fraud
+(seeds 28, 44 and 45), the rule refuses 3, and the earlier one would have refused 2. The two worst jobs of seed 28 could not be measured.
+
 It also decoded the members' scores before it checked the table's size. That stopped the deterministic simulator, whose engine has no real scores. An independent model tester of evaluations found it.
 
 **Tests.** `tests/rounds/policy/test_member_alerts.py`, and `tests/known_issues/test_promotion.py` for the rest.
