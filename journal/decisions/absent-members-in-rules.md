@@ -62,3 +62,5 @@ On a table with one weak signal, a bank's departure cost .03 to .08 AUC within n
 The statistic and the rounds in which it runs were [changed later](../bugs/trees/rules-learn-an-absence.md).
 
 **Left.** The test's power follows the step rows: with 400 effective rows, a bank with 30% of a class had 3.9 standard errors. The network can still learn such a column.
+
+The test [now marks single bins](../bugs/trees/blocked-features-exceed-the-margin.md), because blocking whole features cost `instant_scams` half of the stage's gain.

@@ -1,7 +1,7 @@
 # Attacks by stage, and on the full tables
 
 **Question.** Does the published margin hold in default jobs with boosting, for attacks that start or stop at a stage, and on the full tables?
-It does not on `instant_scams`. All jobs ran in process, with `count_inflation`, on seeds that tuned nothing. [The results](../../docs/benchmarks/results.md#hostile-members) have the worst runs.
+It did not on `instant_scams`, until [the cause was fixed](../bugs/trees/blocked-features-exceed-the-margin.md). All jobs ran in process, with `count_inflation`, on seeds that tuned nothing. [The results](../../docs/benchmarks/results.md#hostile-members) have the worst runs.
 
 ## The plan `stages`
 
@@ -15,7 +15,7 @@ Only `shared_noise@0.25` in every second round with rules exceeded a margin, on 
 
 The results page has the second row. No other cell of the plan was repeated after that change.
 
-The all-honest job of `card_window-900k` with seed 77401 named a member at version 162, and ended at .9442. At fdbf6b30, it named nobody, and ended at .9458. That was not traced.
+The all-honest job of `card_window-900k` with seed 77401 named a member at version 162, and ended at .9442. At fdbf6b30, it named nobody, and ended at .9458. It was [traced later](../bugs/screening/learned-absence-names-a-bank.md).
 
 ## The full tables
 
@@ -32,7 +32,7 @@ A large set attacks. Each cell is the AUC lost against all honest, and in parent
 
 So the screens before these fixes exceeded the margin too. The absence alone now costs less than half as much, and `ipm_offset@2` costs .005 more, on one seed.
 
-**What the rounds of seed 77201 show.** No fix was tried.
+**What the rounds of seed 77201 show.** The first two readings were wrong: blocked features caused the loss.
 
 - With `isotropic_noise`, the set still had nearly its whole weight in the counting rounds, and under a tenth later. The rules then gained .003 instead of .023.
   So the counts are the likely loss: weak noise in all three folds passes their comparison with each other.

@@ -29,6 +29,25 @@ Without amounts, the last cell had .9248 in round 30, against .9320. Without the
 A whole feature is blocked only if its marked cells lack 2% more of one class than of the other, or a quarter of the missing legitimate rows. A removed residual counts again if the step rows have at least half of it, by two standard errors.
 The grower's state has one new field. In a state of 0.5.0, all bins of a blocked column start as marked. No message changed.
 
+## Results
+
+These are whole jobs of `attack_grid` at 709f387c, on the seeds 79101 to 79105, which tuned nothing. Each cell has the median and the worst AUC loss.
+
+| A large set on `instant_scams` | Against all honest; the margin is .017 | Against its absence; .014 |
+|---|---|---|
+| Absent | .0018; .0032 | |
+| `ipm_offset@2` in boosting | .0030; .0051 | .0013; .0045 |
+| `isotropic_noise@0.05` in boosting | .0033; .0035 | .0014; .0018 |
+| `shared_noise@0.12` | .0041; .0071 | .0017; .0053 |
+
+The honest members kept at least .986 of their weight in the stage. One job without the set named an honest member, in the network stage. No other job named one.
+The tuning seeds were harder: an almost final form lost about .007 and .008 to `shared_noise` there. The small set's job lost .003 after 40 rounds.
+
+On rules-40k, with the seeds 79201 to 79203, a large set's `ipm_offset@2` cost .0066 to .0105, and its `shared_noise@0.25` in every second round .0080 to .0097.
+[Bursts of noise](hostile-noise-blocks-features.md) are now within the margin, and [emptied cells](emptied-cells-block-features.md) are not.
+
+All-honest jobs on the seeds 7101 to 7105 have their earlier medians: .9478; .433 on `card_window`, and .9349; .236 on `bank_pilot`. `instant_scams` has .9380; .293, where the recall was .295.
+
 ## The honest side
 
 Blocks are still needed. These jobs are on `card_window-900k`, with the seed 77401.

@@ -27,3 +27,17 @@ These are AUC losses against an all-honest job, with `count_inflation`, in proce
 - **Left.** The last row, which is older. Screening lowers the member to about half of its weight, so rows count as missing, and its remaining offset keeps the block.
 - **Tests.** `test_false_sum_does_not_block_a_feature_in_later_rounds` and `test_weaker_difference_keeps_a_feature_blocked_while_members_are_missing`.
   The remainder is `tests/known_issues/test_blocked_features.py`, an expected failure.
+
+## With marks on single bins
+
+[That change](blocked-features-exceed-the-margin.md) did not fix the remainder. A small set on rules-40k subtracted eight times the honest legitimate mean from one cell in each of the eight best columns, in every round with rules.
+Such a cell lacks more than 2% of the class, so its feature is still blocked, and gets only the rules that the step rows confirm.
+
+| Loss against all honest | Tuning seed 701 | 79201 | 79202 | 79203 | 79204 | 79205 |
+|---|---|---|---|---|---|---|
+| Before | **.0097** | .0057 | Not run | **.0115** | Not run | .0059 |
+| Now; the first with an almost final form | .0051 | **.0094** | .0010 | **.0095** | -.0005 | .0078 |
+| Bins alone, without blocking a feature | .0003 | | | | | |
+
+Two seeds improved and two got worse. The last row was not adopted, because honest jobs with slow members [lose .005 that way](blocked-features-exceed-the-margin.md#the-honest-side).
+Blocking whole features only for categories and missing bins was not tried.

@@ -47,3 +47,14 @@ Without the three members of `card_window-900k` that hold half of its fraud, the
 - **Left:** the last row. The attack's rows lower the step rows' mean rate, so weak rates fail the test of significance.
   Leaving values with very low rates out of that test was not tried, because it would drop the rates of a feature whose only signal is its safe values.
 - **Tests:** `test_attack_that_only_the_step_rows_have_keeps_rates_that_are_not_extreme`, and an attack of 600 rows in the earlier test. The remainder is `test_large_attack_keeps_weak_fraud_rates`, an expected failure.
+
+## The first remainder
+
+[Marks on single bins](blocked-features-exceed-the-margin.md) removed the loss that `test_attack_of_an_absent_members_size_blocks_no_feature` showed. It now passes unchanged, in `tests/trees/test_missing_rows.py`.
+
+| AUC lost against all members present, by seed | Before | Now |
+|---|---|---|
+| An attack with 7.5% of the table's fraud, and a member with 3% absent | .007, .030, .004, -.001 | None |
+| 15%, and a member with 24% absent | .122, .125 | .002, .000 |
+
+The last row's first job still blocks the column, but the step rows confirm its rules.
