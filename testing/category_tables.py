@@ -41,3 +41,9 @@ def start_warm(
     spec = read_holdout(path, "label", FeatureSettings(**settings), parent_spec=old_spec).spec
     weights = transfer_weights(parent.model_settings, old_spec, spec, parent.weights)
     return replace(parent, feature_spec=spec, weights=weights)
+
+
+def remove_long_hashes(model: TrainedModel) -> TrainedModel:
+    """Return the model as release 0.5.0 reads it. All its features must be categorical."""
+    features = tuple(replace(f, has_long_hashes=False) for f in model.feature_spec.features)
+    return replace(model, feature_spec=replace(model.feature_spec, features=features))

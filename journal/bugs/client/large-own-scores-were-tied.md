@@ -7,4 +7,6 @@
 - **Wrong guess:** a second float64 for the rounding error still tied decimals of 38 digits.
 - **Left:** smaller scores that differ only after their 16th significant digit still tie.
 - **Cost:** a column with such a score is sorted as Python objects. Other columns are read as before.
+- **Check:** an independent tester ran `compare` on 19 column forms. 15 gave the exact AUC, and two were refused as before. Large scores in parentheses or with points between digit groups gave
+  a wrong AUC before, and are now refused.
 - **Test:** `test_own_scores_that_float64_rounds_keep_their_order`.

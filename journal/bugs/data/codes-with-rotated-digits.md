@@ -30,8 +30,21 @@
 
   On the table's spelling, both releases gave equal scores in every run. The three bold cells are worse: 0.5.0 scores a spelling that the table lacks, and that it already misread or that no
   member of 0.5.0 trains. Before, the confused rows happened to move the other weights in its favour. The fix stays, because it gains 0.04 in most cells, and an upgrade removes that loss.
-- **Left:** stored models and their warm starts, `[[features.spec]]` without the field, and 0.5.0 on another spelling. A spelling is not listed if the spec is at its limit of inputs or lookup
+- **An independent tester's check** found three regressions, which are fixed:
+  - `fedauc job evaluate --by` refused such a column with "two segment values are spellings of one value". Its default segments now have each matched value once.
+  - With members padded, plain and padded*, 0.5.0 scored plain codes at 0.885, against 0.946 before. No member trained the plain inputs of either code. The first indicator of a hash now gets no second
+    spelling, because 0.5.0 matches it by the hash. That mix then gave 0.952. The first bold cell became 0.954 and the second 0.949. The other three mixes with a padded table gave 0.960 (one run each).
+    The third bold cell has no second spelling, and was not run again. Lookup values keep both spellings, because a warm start reorders them.
+  - A warm start without `features.public` took the plain spelling of a frequent code for a rare value, and dropped it.
+- **That check also showed:**
+  - The 19 stored models of releases 0.1.0 to 0.5.0 give the same bits as before in `predict` and in ONNX, on respelled cells.
+  - Both ONNX forms equal `predict` for 24 fitted specs, on about 3,500 random texts each. Two warm starts of each kept the scores, except for non-ASCII texts in 4 of the 48, whose `key_form` changed.
+  - A deployment of 0.5.0 trained through an upgrade of the replicas and half of the members. The operator's client of 0.5.0 exported a new model in both formats. Its warm start dropped the field (AUC 0.961).
+  - On `card_window`, four alternating runs each: a submission took 4.9 to 5.5 s before and 4.9 to 5.4 s after. A member with 1.1 million rows used 2.9 to 3.6 s of CPU time until it joined, and 2.2 to 3.5 s after.
+  - The two changed tests of `test_key_forms.py` still fail if `MAX_REHASHED_SHARE` is 1.
+- **Left:** 0.5.0 reads a hidden code as the listed one of its pair, also in the table's spelling. Its encoded row then differs from the table's, so a report filter without `id_column` cannot
+  match it (by reasoning; `test_release_without_long_hashes_reads_a_hidden_code_of_the_table_equally` shows the difference). Also stored models and their warm starts, `[[features.spec]]` without the field, and 0.5.0 on another spelling. A spelling is not listed if the spec is at its limit of inputs or lookup
   values, or if a warm start has inherited the code. Hidden values still share buckets.
-- **Cost:** one more input for each such code that the table does not write plainly. The best CPU times of ten runs, on a loaded machine, before and after:
+- **Cost:** at most one more input for each such code that the table does not write plainly. The best CPU times of ten runs, on a loaded machine, before and after:
   42 and 58 ms to match 200,000 distinct ASCII texts, 302 and 371 ms for 50,000 other ones, and 40 and 45 ms for 10,000 hidden values in ONNX (0.11 and 0.14 ms for one).
 - **Tests:** `tests/data/features/test_long_hashes.py`, `tests/data/encoding/test_segments.py`, and for a stored model the expected failure `test_code_is_not_scored_as_one_with_rotated_digits`.

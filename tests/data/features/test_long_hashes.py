@@ -5,15 +5,15 @@ from collections import defaultdict
 import numpy as np
 import pyarrow as pa
 import pytest
-from msgspec.structs import replace
 
 from fedauc.api import Predictor, export_onnx, predict_table
+from fedauc.client.operator.evaluation_request import create_evaluation_settings
 from fedauc.data.encoding.text_matching import find_indexes
 from fedauc.data.features.inheritance import list_source_inputs
 from fedauc.data.features.spec import MAX_LOOKUP_VALUES, CategoricalFeature, FeatureSpec
 from fedauc.data.features.value_matching import KeyRules, ValueMatcher
-from testing.category_tables import start_warm
-from tests.client.support import create_basis_model, fit_model, run_onnx_outputs
+from testing.category_tables import remove_long_hashes, start_warm
+from tests.client.support import catch_error, create_basis_model, fit_model, run_onnx_outputs
 
 
 def list_colliding_pairs(prefix, digit_count):
@@ -38,12 +38,6 @@ def score_codes(model, codes):
 
 def create_table(codes):
     return pa.table({"code": codes * 12, "label": np.arange(12 * len(codes)) % 7 == 0})
-
-
-def remove_long_hashes(model):
-    """Return the model as release 0.5.0 reads it."""
-    features = tuple(replace(f, has_long_hashes=False) for f in model.feature_spec.features)
-    return replace(model, feature_spec=replace(model.feature_spec, features=features))
 
 
 @pytest.mark.parametrize("listed_codes", [CODES, FIRST_CODES], ids=["both", "first"])
@@ -83,6 +77,28 @@ def test_release_without_long_hashes_reads_the_table_equally(tmp_path, template,
     assert len(set(expected)) == len(codes)
     np.testing.assert_array_equal(score_codes(old_model, codes), expected)
     assert len(set(score_codes(old_model, list(map(str, numbers))))) == len(numbers)
+
+
+@pytest.mark.parametrize("template", ["{:06d}", "{}.00"])
+def test_release_without_long_hashes_misreads_one_plain_code_per_pair(tmp_path, template):
+    numbers = [int(code) for code in CODES if code.isdecimal()]
+    model, cells = fit_codes(tmp_path, list(map(template.format, numbers))), list(map(str, numbers))
+    is_equal = score_codes(remove_long_hashes(model), cells) == score_codes(model, cells)
+    assert is_equal.reshape(2, -1).any(axis=0).all()
+
+
+def test_default_segments_have_each_code_once(tmp_path):
+    spec = fit_codes(tmp_path, ["0120", "0201", "0300"]).feature_spec
+    assert catch_error(create_evaluation_settings, 1, spec, "code", [], None) is None
+    values = create_evaluation_settings(1, spec, "code", [], None).segment_values
+    assert sorted(map(int, values)) == [120, 201, 300]
+
+
+def test_frequent_codes_keep_both_spellings_if_their_column_is_no_longer_public(tmp_path):
+    parent = fit_codes(tmp_path, codes := ["0120", "0201", "0300"])
+    model = start_warm(tmp_path, parent, create_table(codes))
+    (old,), (new,) = parent.feature_spec.features, model.feature_spec.features
+    assert new.categories == old.categories
 
 
 def test_spellings_do_not_exceed_the_limit_of_lookup_values(tmp_path):

@@ -34,7 +34,9 @@ def create_evaluation_settings(
     if by and (feature := features.get(normalize_column_name(by))):
         by = feature.column
         if isinstance(feature, CategoricalFeature) and not values:
-            listed = [*feature.categories, *feature.lookup_values]
+            # A code can be listed in two spellings, which match one value.
+            matcher = feature.get_matcher()
+            listed = dict.fromkeys(map(matcher.find_value, matcher.values))
             values = [value for value in listed if value and isinstance(value, str)]
     if by and not 1 <= len(values) <= MAX_SEGMENT_COUNT:
         raise RequestError(

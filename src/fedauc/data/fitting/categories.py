@@ -117,7 +117,9 @@ class CategoricalColumn:
         """Return whether the new spec may have this value of the parent."""
         if isinstance(value, int):
             return not self._is_public
-        return self._inherits_texts or value in self.values
+        # An alias from `insert_spellings` is as frequent as the spelling that it follows.
+        listed = self._parent and self._parent.get_matcher().find_value(value)
+        return self._inherits_texts or listed in self.values
 
     def select_categories(self, width: int, keeps_stale_inputs: bool) -> list[Value]:
         inherited = self._parent.categories if self._parent else ()
@@ -145,16 +147,20 @@ class CategoricalColumn:
         """Insert the table's spelling before each new code that shares its short hash.
 
         Release 0.5.0 ignores `has_long_hashes`, and tells such codes apart only as exact texts. The
-        plain code remains as an alias, whose input only that release uses.
-        Return what remains of `free_counts`, the limits of the insertions into each of `lists`.
+        plain code remains as an alias, whose input only that release uses and trains. The first
+        indicator of a hash gets no alias, because that release matches it in every spelling.
+        Return what remains of `free_counts`, the limits of the insertions into each of `lists`,
+        which are the indicators and the lookup values.
         """
         remaining_counts, matcher = list(free_counts), ValueMatcher((), 0, self._rules)
         texts = [value for values in lists for value in values if isinstance(value, str)]
         keys = set(map(matcher.compute_hashed_key, texts))
         hash_counts = Counter(map(matcher.hash_text, keys))
+        # A warm start keeps the order of the indicators, but not that of the lookup values.
+        first_indicators = {matcher.hash_text(v): v for v in lists[0][::-1] if isinstance(v, str)}
         codes = {
             text
-            for text in keys.intersection(self.values)
+            for text in keys.intersection(self.values).difference(first_indicators.values())
             if self.values[text] is None
             and text.removeprefix("-").isdecimal()
             and hash_counts[matcher.hash_text(text)] > 1
