@@ -54,6 +54,27 @@ def test_entry_of_a_copied_backup_is_never_read_as_committed(
                 assert read_available_entries(open_store(disk)).items() <= expected.items()
 
 
+@pytest.mark.parametrize("suffixes", [("",), (".segment", ".index"), (".index",), (".segment",)])
+@pytest.mark.parametrize("common_count", range(1, 5))
+def test_backup_that_is_written_without_truncation_is_never_read_as_committed(
+    suffixes, common_count
+):
+    """A segment then begins with the backup's entries, and ends with those of the newer log."""
+    for stale_count in range(1, 10):
+        disk, store = create_store()
+        write_entries(store, 1, common_count)
+        write_entries(store, 1, stale_count, is_committed=False)
+        backup = disk.copy_durable_contents()
+        store.truncate_log(common_count + 1)
+        write_entries(store, 2, 20)
+        expected = read_available_entries(store)
+        for name, content in backup.items():
+            if name.endswith(suffixes):
+                disk.damage_file(name, (0, content))
+        for _ in range(2):
+            assert read_available_entries(open_store(disk)).items() <= expected.items()
+
+
 def test_stored_commit_index_does_not_apply_to_the_segments_of_a_backup():
     disk, store = create_store()
     write_entries(store, 1, 1)

@@ -155,7 +155,7 @@ def restore_log(
         segment_records = extent.tail.get(first_index)
         if segment_records is None:
             first_record = segments.read_indexed_record(filesystem, first_index, first_index)
-            if first_record and _is_complete(filesystem, first_index, next_index, successor):
+            if first_record and _is_complete(filesystem, first_record, next_index, successor):
                 successor = first_record
                 continue
             segment_records = segments.read_records(filesystem, first_index, next_index)
@@ -211,15 +211,24 @@ def _require_readable_end(filesystem: FileSystem, extent: LogExtent) -> None:
 
 
 def _is_complete(
-    filesystem: FileSystem, first_index: int, next_index: int, successor: Record | None
+    filesystem: FileSystem, first_record: Record, next_index: int, successor: Record | None
 ) -> bool:
-    """Return whether both files of a sealed segment reach the predecessor of `successor`."""
+    """Return whether both files of a sealed segment reach the predecessor of `successor`.
+
+    `first_record` then has a proof too, which the previous segment relies on.
+    """
+    first_index = first_record.header.entry_index
     record = segments.read_indexed_record(filesystem, first_index, next_index - 1)
-    return (
-        record is not None
-        and record.end_offset <= (filesystem.get_size(records.get_segment_name(first_index)) or 0)
-        and not chain.link_record(record, successor).is_gap
-    )
+    if (
+        record is None
+        or record.end_offset > (filesystem.get_size(records.get_segment_name(first_index)) or 0)
+        or chain.link_record(record, successor).is_gap
+    ):
+        return False
+    if record.header.term == first_record.header.term:
+        return True
+    segment_records = segments.read_records(filesystem, first_index, next_index)
+    return not chain.link_records(segment_records, successor)[0].is_gap
 
 
 def _restore_segment(
