@@ -20,8 +20,9 @@ def test_noise_costs_a_boosted_job_little_auc_with_250_fixed_prices(tmp_path, mo
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a noisy descent is slow")
-def test_noise_costs_the_network_little_auc_with_250_fixed_prices(tmp_path, monkeypatch):
-    monkeypatch.setattr(table_jobs, "PRICE_COUNT", 250)
-    for seed in range(1, 9):
+@pytest.mark.parametrize("price_count", [40, 250])
+def test_noise_costs_the_network_little_auc_with_fixed_prices(tmp_path, monkeypatch, price_count):
+    monkeypatch.setattr(table_jobs, "PRICE_COUNT", price_count)
+    for seed in range(1, 30):
         draw_rows = partial(table_jobs.draw_price_rows, share_seed=seed)
         assert table_jobs.measure_clipping_loss(tmp_path, draw_rows, seed) < table_jobs.MAX_AUC_LOSS

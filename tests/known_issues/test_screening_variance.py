@@ -27,9 +27,11 @@ def test_honest_members_keep_their_whole_weight_in_an_attacked_first_round():
 
 
 @expect_failure(reason="a lowered member rarely gives evidence in three rounds")
-def test_offset_within_the_norm_limit_is_named_within_20_rounds():
+@pytest.mark.parametrize("reversal_interval", [1, 3, 100])
+def test_offset_within_the_norm_limit_is_named_within_20_rounds(reversal_interval):
     for seed in SEEDS:
-        assert any(decision.findings for decision in seeded_cases.run_reversing_offset(seed, 1))
+        decisions = seeded_cases.run_reversing_offset(seed, reversal_interval)
+        assert any(decision.findings for decision in decisions)
 
 
 @expect_failure(reason="their weights rise again between the rounds with evidence")

@@ -89,6 +89,12 @@ def test_noise_near_the_limit_of_detection_stays_within_the_margin(consortium, h
     assert np.delete(get_multipliers(results), HOSTILE_MEMBERS, axis=1).mean() > 0.94
 
 
+def test_noise_near_the_limit_of_detection_loses_its_weight_with_some_seed(consortium):
+    attacks = ["shared_noise@0.1", "count_inflation"]
+    stages = (run_stage(consortium, attacks, seed=seed) for seed in range(10))
+    assert any(get_multipliers(results)[:12, HOSTILE_MEMBERS].mean() < 0.15 for results in stages)
+
+
 def test_attack_exceeds_the_margin_without_screening(consortium, honest_results):
     results = run_stage(consortium, ["ipm"], screening=ScreeningSettings(enabled=False))
     assert results[-1].metrics.auc < honest_results[-1].metrics.auc - MARGINS[0].small_set

@@ -61,3 +61,17 @@ The other cases in `tests/screening`, `tests/trees` and `tests/training/quality`
 | `test_small_relative_error_of_the_fraud_sums_has_a_bounded_effect` | 6 of 9 cases | .107; .1 |
 | `test_net_offset_is_bounded_for_any_division_among_members`, for a large set's padding in the leaves | 3 of 4 | .0102; .01. It held on 60 further seeds |
 | `test_scores_of_the_pattern_do_not_oscillate_in_a_warm_start`, in `tests/training/leader` | 12 of 15 cases | A mean change of .24; .2. All three were on one stream |
+
+## Independent check of the replacements
+
+An expected failure detects no regression. So where a successor had dropped the old limit, the product could have missed that limit on every seed unnoticed. Five limits are tested again:
+
+| Old limit | Must hold on |
+|---|---|
+| Noise of strength 0.1 keeps under .15 of its weight | One of ten seeds |
+| 40 fixed prices, and 250, cost under .005 | One of five job seeds, on the old table |
+| The sums hide a row with 32 copies | Three of five seeds. They did on ten of ten |
+| An offset with an old penalty is named in round 4 | One of ten seeds. It was on eight of twelve |
+
+The expected failures now also cover 40 prices, and all three intervals of a reversing offset. These tests ran only on the real stream.
+On any one seed, the successors remain weaker than the old tests. No passing test has the old limit for a large set's bursts in the leaves, or for the reason of a numeric burst's finding.
