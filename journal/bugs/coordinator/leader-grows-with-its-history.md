@@ -24,3 +24,6 @@ So their work no longer includes decoding the history. The dashboard's view stil
 **Not built.** The leader could select the job of `job report` and `export`, and a replica could trim its heap once an hour.
 
 **Tests.** `tests/coordinator/api/test_long_history.py`, `test_status_of_each_probe_does_not_list_all_jobs`, and the expected failure `tests/known_issues/test_long_history.py`.
+
+**Independent check.** Three real replicas ran 24 jobs of two models. After a failover, an erasure and a restart of all, the lists agreed with each job's status and with `/status`,
+and each repeated request ID returned its job.

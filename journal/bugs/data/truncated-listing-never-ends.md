@@ -11,3 +11,5 @@
 - **Why it was removed.** It put the project's own request signing in front of every real store, and no test reaches Amazon S3 or another vendor. The bug needs a store that violates the specification.
 - **Rejected.** A timeout cannot stop Arrow's thread. A process per listing would cost an import every 10 s. obstore [hangs after a fork](s3-clients-disagree.md).
 - **Test.** `tests/known_issues/test_object_stores.py`.
+- **Independent check.** On SeaweedFS behind a proxy that cut each listing to four names, `export --archive` wrote the newest version. A restore named a deleted entry, and succeeded once it was back.
+  A listing of 2,300 entries takes 4 requests, or 34 without tokens. Seven kinds of foreign names in `entries/` changed no result.

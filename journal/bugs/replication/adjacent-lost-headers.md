@@ -30,3 +30,8 @@ or if no replica with K has only K - 1 to repair. The length of the previous seg
 a skipped term, and that segment comes from a copied backup.
 
 **Test.** `tests/replication/storage/test_released_formats.py`.
+
+**Independent check of the third fix.** Code from before format 3 wrote a log on three real replicas. Their metadata was edited to skip a term, and to leave the entry uncommitted on its only holder.
+After the upgrade, the code before the fix still waited after 20 s, and the fixed code had repaired all three logs to the original entries.
+In 2,000 simulated schedules with format 2, lost headers and copied backups, no inferred term was wrong, and 12 more schedules converged.
+The same 35 schedules broke an invariant with and without the rule. They led to [another fix](untruncated-backup-proves-stale-entries.md), after which 29 remain. Each of those has a copied backup.

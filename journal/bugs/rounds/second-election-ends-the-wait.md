@@ -27,3 +27,6 @@ No rule avoids it. Take any rule under which a round commits although a member h
 A member that needs 4.5 s to reconnect has sent the same, nothing, up to that moment, and misses the round although term *n* lasts.
 
 **Test.** `tests/rounds/leader/test_participation_tracker.py`.
+
+**Independent check.** Three real replicas had 12 members, two of them of 0.5.0, and the leader was paused every 5 s. With one member cut off, a job of five rounds took 55 s,
+and no round took over five pauses. With a member that was reachable for one second in three, it took 7 s, and each version had all members.

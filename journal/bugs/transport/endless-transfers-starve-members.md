@@ -21,3 +21,6 @@ Seconds of a collection with 5% of such members, before and after, one run each.
 | 20 | 200 | 1 | 9.0 | -, 10.6 | -, 10.6 | -, 9.3 |
 | 20 | 200 | 7 | 9.4 | 14.6, 12.1 | 14.7, 12.2 | 9.8, 9.8 |
 | 1,000 | 300 | 2 | 0.37 | -, 0.65 | 0.46, 0.46 | 0.48, 0.41 |
+
+**Independent check.** No median of `benchmarks.speed.link_utilization` changed by over 0.01 s. With 300 members on 5 Mbit/s, two simulated jobs had the same round and failover times as before.
+Real processes on 20 Mbit/s took 8.4 s for a round, against 8.8 s, in one run each and without an election.
