@@ -41,7 +41,16 @@ These are whole jobs of `attack_grid` at 709f387c, on the seeds 79101 to 79105, 
 | `shared_noise@0.12` | .0041; .0071 | .0017; .0053 |
 
 The honest members kept at least .986 of their weight in the stage. One job without the set named an honest member, in the network stage. No other job named one.
-The tuning seeds were harder: an almost final form lost about .007 and .008 to `shared_noise` there. The small set's job lost .003 after 40 rounds.
+With an almost final form, the small set's job lost .003 after 40 rounds.
+
+The jobs that first showed the bug are harder. Each cell has the loss against all honest, and in parentheses against the absence.
+
+| Seed | Absent | `ipm_offset@2` | `isotropic_noise@0.05` | `shared_noise@0.12` |
+|---|---|---|---|---|
+| 77201 | .0036 | .0039 (.0003) | .0072 (.0035) | .0114 (.0078) |
+| 77202 | .0009 | .0042 (.0033) | .0049 (.0040) | .0132 (.0122) |
+
+The last cell is near its margin of .014. In the traces of that seed, the attack left the network .011 below that of the job without the set.
 
 On rules-40k, with the seeds 79201 to 79203, a large set's `ipm_offset@2` cost .0066 to .0105, and its `shared_noise@0.25` in every second round .0080 to .0097.
 [Bursts of noise](hostile-noise-blocks-features.md) are now within the margin, and [emptied cells](emptied-cells-block-features.md) are not.
