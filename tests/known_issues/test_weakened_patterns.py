@@ -1,4 +1,4 @@
-"""The rules can undo what the network has learned of a pattern that the reference lacks."""
+"""A job can undo what the network has learned of a pattern that the reference lacks."""
 
 import numpy as np
 import pytest
@@ -6,9 +6,11 @@ from msgspec.structs import replace
 
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.metrics import compute_metrics
+from fedauc.training.contract.settings import TrainingSettings
 from testing.boosted_jobs import LOOKUP_INPUTS, create_rule_consortium
 from testing.boosting import RULE_INPUT_WIDTH, draw_rule_rows
 from testing.in_process import run_rounds
+from tests.training import burst_jobs
 from tests.training.holder_jobs import HOLDER_INDEX, SETTINGS
 
 
@@ -33,3 +35,13 @@ def test_rules_keep_the_pattern_of_a_slow_member_with_3800_fraud_rows():
         network_auc = compute_metrics(*(network.compute_scores(weights, x) for x in class_rows)).auc
         model_auc = compute_metrics(*(result.compute_scores(network, x) for x in class_rows)).auc
         assert model_auc > network_auc - 0.01
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the validation rows lack the burst")
+def test_selected_network_keeps_a_burst_that_many_small_members_share():
+    for seed in range(4, 10):
+        arguments = 30, (50, 1000), burst_jobs.CONTINUOUS_INPUTS, burst_jobs.DENSE_BURST_ROW, seed
+        consortium = burst_jobs.create_consortium(*arguments)
+        settings = TrainingSettings(boosting_rounds=0)
+        aucs = [result.metrics.auc for result in run_rounds(consortium, settings)]
+        assert aucs[-1] > max(aucs) - burst_jobs.MAX_CLIPPING_LOSS

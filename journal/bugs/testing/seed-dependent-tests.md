@@ -45,7 +45,7 @@ The other cases in `tests/screening`, `tests/trees` and `tests/training/quality`
 
 | Test | Rate | Worst value, and the limit |
 |---|---|---|
-| `test_clipping_costs_little_auc_with_a_burst_that_many_small_members_share` | 2 of 3 | **.185**; .025. The network had .88, and the rules lowered it to .70. That was one of seven streams |
+| `test_clipping_costs_little_auc_with_a_burst_that_many_small_members_share` | 2 of 3 | **.185**; .025. The network had .88, and the rules lowered it to .70. That was one of seven streams. [Partly fixed](../trees/rules-undo-a-shared-burst.md) |
 | `test_rules_do_not_learn_that_a_bank_is_no_member`, for missing fraud rows | 3 of 6 cases | **.043**; .002. An expected failure now tries other held-out tables |
 | `test_rules_do_not_learn_the_absence_of_a_member`, for missing fraud rows with a missing value | 30 of 33 cases | **.035**; .002 |
 | `test_noise_screen_removes_the_weight_despite_a_reference_penalty`, and without one | 2 of 3 | .2; .0625. The test's index of the hostile member is that of its own table |
