@@ -19,3 +19,20 @@ The network's AUC on fresh rows was .718 and .720, against .746 to .761 on the o
 - **Its cost occurs in plain use.** In two of three runs of another draw, version 5 had a recall of 0 at 1% false positives on fresh rows, after .097. No job ended with such a version.
 - **Not tried.** Accepting a step at the highest damping. Hostile members could then move the weights in every round, so it needs the attacks' measurements again.
 - **Tests.** [Expected failures](../../../tests/known_issues/test_tied_cells.py).
+
+### Four attempts, none adopted
+
+They were patches of the learner in one process, without attacks. The table is that of the expected failure. Unpatched, seven of ten noise seeds run for 200 rounds and end at a held-out AUC of .663 to .702.
+The other three end at .743 to .745 after about 50.
+
+| Attempt | That table | Why it was not adopted |
+|---|---|---|
+| A rejection at the highest damping resets the damping | The same three of five seeds lock up | No gain. A long step swaps the cells too |
+| After four consecutive rejections, the iterate moves on for 11 rounds, while versions keep their parent's weights | Those seeds end after 42 to 46 rounds, with the same selected version | It saves only rounds, and lets hostile members move the iterate without damping |
+| Either of those, and the recall rejects any number of steps | All five seeds stay at a validation AUC of .735 to .757 for 80 rounds, against .756 to .806 | Worse |
+| From the fourth loss of recall, the iterate moves on without damping, while versions keep their parent's weights | All ten seeds end at .741 to .746, after 63 to 156 rounds. No step that halves the recall is published | It moves the fault to other tables |
+
+The last one ran on 10 of 58 other tables with 12 to 80 prices, all of which had three rejections for the recall. On three, the recall did not return, so the stage took 200 rounds instead of 29 to 39.
+**One of those ended at .783 instead of .827.** The other nine changed by -.001 to +.008. So a table's best AUC can require half of the recall at one threshold, and a job cannot keep both.
+
+The next attempt should keep the learner's trajectory and selection as they are, and withhold only the published weights. That needs a second copy of the weights in the state, and the last version could still halve the recall.
