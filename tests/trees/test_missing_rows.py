@@ -63,12 +63,17 @@ def test_rules_do_not_learn_the_absence_of_a_member(class_index, selector_name, 
     assert measure_auc_loss(consortium, seed, outages=outages) < 0.002
 
 
-@pytest.mark.parametrize("selector_name", ["missing value", "interval"])
-@pytest.mark.parametrize("class_index", [0, 1])
-def test_rules_do_not_learn_that_a_bank_is_no_member(class_index, selector_name):
+@pytest.mark.parametrize(
+    ("class_index", "selector_name", "seed"),
+    [(index, name, 0) for index in (0, 1) for name in ("missing value", "interval")]
+    # With these seeds, the rules remove the deficit of a second column that has the bank's rows.
+    + [(0, "missing value", seed) for seed in (503, 506, 540)],
+)
+def test_rules_do_not_learn_that_a_bank_is_no_member(class_index, selector_name, seed):
     consortium = create_consortium(class_index, SELECTORS[selector_name])
     consortium.members.pop()
-    aucs = [result.metrics.auc for result in islice(run_rounds(consortium, SETTINGS), LAST_VERSION)]
+    results = islice(run_rounds(consortium, replace(SETTINGS, seed=seed)), LAST_VERSION)
+    aucs = [result.metrics.auc for result in results]
     assert min(aucs[NETWORK_ROUND_COUNT:]) > aucs[NETWORK_ROUND_COUNT - 1] - 0.002
 
 

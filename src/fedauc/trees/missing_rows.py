@@ -64,7 +64,8 @@ def record_biased_columns(
     step: StepMeans,
 ) -> None:
     """Test the root's columns. Hostile updates can empty a cell, so a bin stays distorted only
-    while members are missing and its cell's shares still differ by `MIN_CELL_ERRORS`.
+    while its cell's shares still differ by `MIN_CELL_ERRORS`, and members are missing or a cell
+    shows a bank that is no member.
 
     A distorted cell's step rows have significantly more of a class than the sums. Either that
     explains half of the class's deficit, or the members have almost only the other class there.
@@ -91,10 +92,11 @@ def record_biased_columns(
     lacks_members = bool(step.missing_shares.any())
     root_columns = request.segments.columns[:segment_count]
     bin_cells = starts[:, None] + request.cell_maps[:segment_count]
+    previous_bins = state.distorted_bins[root_columns]
     state.distorted_bins &= lacks_members
     state.is_biased &= lacks_members
     # A feature stays biased down to half of a limit. Without missing members, the limits are 0,
-    # because the next round's leaves will have no distorted bins to protect them.
+    # because a round without that bank's cell has no distorted bins to protect the leaves.
     limit_factors = lacks_members / (1 + state.is_biased[root_columns])
     state.is_biased[root_columns] = False
     for class_index, rows in enumerate(step_rows):
@@ -104,7 +106,6 @@ def record_biased_columns(
         has_excess = _is_significant(by_cell[0], by_cell[1], row_count)
         # Other features' rules can remove a deficit, but the shares differ while rows are missing.
         has_remainder = _is_significant(by_cell[0], by_cell[1], row_count, MIN_CELL_ERRORS)
-        distorted_bins = state.distorted_bins[root_columns, class_index] & has_remainder[bin_cells]
         is_one_sided = has_excess & is_empty[class_index] & ~is_empty[1 - class_index]
         has_deficit = deficits[class_index] > limits
         # The mean of both classes is the class's sum plus half of its deficit.
@@ -119,6 +120,7 @@ def record_biased_columns(
         is_bank = is_one_sided & is_uncounted & (member_parts[1 - class_index] > margins)
         is_bank &= _is_significant(by_cell[0], shares[class_index] + margins, row_count)
         is_biased = lacks_members or is_bank.any()
+        distorted_bins = is_biased & previous_bins[:, class_index] & has_remainder[bin_cells]
         if is_biased and len(tested) and class_index == 0:  # An attack adds only fraud rows.
             fraud, legitimate = (
                 _count_rows(request, tested, item) / len(item) for item in step_rows
