@@ -15,4 +15,6 @@
 
 - **A wrong first form** limited each term's mass to one value. A clipped term keeps that value while its weight falls, so the sum's ratio could stay too high for every limit, and nothing was clipped. The property test found that. The limit now applies to the excess.
 - **Cost.** An honest holder of rows that the step rows lack keeps only a fifth of the class's mass, until the rules fit those rows. The screener already had the masses. The leader sees a clipped member's multiplier, which is a coarse function of its mass.
+- **An independent model tester measured that cost.** An eighth of one bank's legitimate rows resembled fraud, and the reference lacked them. In six of ten jobs with 4 or 6 members, the bank's mean weight in the stage fell from 1 to between .67 and .80.
+  The report AUC was no lower, and the AUC against those rows changed by -.014 to +.004. A hostile member can hold the same rows, so this stays open: `tests/known_issues/test_clipped_masses.py`.
 - **Test.** `test_inflated_masses_are_clipped_in_their_first_round`.

@@ -82,3 +82,30 @@ Three random streams of the boosting stage give these results.
 - **Not adopted: a rule from the step rows alone,** which lowers a marked bin whose legitimate step rows outweigh its fraud. It undid a learned absence on a toy table. On the job above, it fired at most 13 times and gained nothing.
 - **Left.** The rules still learn the absence of such a bank in part, and it does not regain its weight. The network stage still loses about .01 to `shared_noise` on `instant_scams`, because drift hides that noise.
 - **Tests.** `tests/trees/test_biased_residuals.py`, and the last three tests of `tests/trees/test_missing_rows.py`.
+
+## An independent check
+
+A model tester compared the change with the code before it, on unused seeds.
+
+**It found one regression.** Marks lasted only while enrolled members were missing. For a bank that is no member, each round had to find them again, which needs a deficit in the cell.
+Confirmed rules can remove that deficit from a second column that has the bank's rows. That column then lost its block, and the rules learned the absence. Marks now also last while a cell shows such a bank.
+
+| Of 27 seeds, those that lose over .002 AUC in `test_rules_do_not_learn_that_a_bank_is_no_member` | Before | With the change | With the repair |
+|---|---|---|---|
+| The fraud rows with a missing value; about .02 each | 11 | 13 | 8 |
+| The legitimate rows of an interval; under .003 each | 1 | 2 | 2 |
+
+Seven of those seeds were selected because a first run failed on them. The remaining failures of the first row are the known issue of members that lack only a bank's fraud rows.
+The test now has three seeds that fail without the repair.
+
+| Other checks, most of them before the repair | Result |
+|---|---|
+| A member leaves: 6 cases on 10 seeds | All are under the test's limit of .002; the worst has .0019 |
+| 156 honest jobs with 4 to 25 members: patterns that the reference lacks, drift, slow, absent and dominant banks | The mean AUC is equal; single jobs differ by -.0037 to +.0024. Both forms name a member in the same six jobs. [One kind of bank loses weight](../screening/inflated-masses-dominate-a-class.md) |
+| 3, 6 and 12 large members of `card_window-900k`, one seed | .9362, .9294 and .9342, against .9365, .9288 and .9338. With the repair, the first has .9365 and the last .9342. Both forms name two of the 12 in the network stage |
+| 18 jobs in which one country's bank is absent | Confirmed rules now test the country. They raise its scores by at most .03 more than before, and by .17 to .91 less if the bank has 1.5% of the rows |
+| An ended attack and an absent member, 8 jobs | None blocks a column. Four did before |
+| Scaled, offset and false updates in the rule rounds: 5 jobs on rules-40k and 3 on `card_window-900k`, one seed | A small set cost at most .0037, and a large one .0118. No honest member was named |
+| Real processes: a job of 0.5.0 with an absent bank is upgraded in the stage, and loses two leaders. A warm start and a cold job follow, with members of 0.5.0 | All finish, and every running member participates |
+| `simulate --audit` on rules-40k, with hostile and slow members, and a killed and a wiped leader in the stage | No violation |
+| A new trainer in every round, with marked bins | The models and states are equal |

@@ -32,4 +32,5 @@ The unknown reason was that a block lasted while any of the column's cells diffe
 
 The last table may differ from the variant above, whose recipe was not recorded. The bursts still enter the rules while the set has weight.
 
-- **Test.** `test_noise_in_one_sum_does_not_block_a_feature_in_later_rounds`. It replaces an expected failure that allowed no block in the noisy round itself, where a block does no harm.
+- **Test.** `test_noise_in_one_sum_does_not_block_a_feature_in_later_rounds`.
+- **Left.** The noisy round itself still blocks features: 18 of 20 in `tests/known_issues/test_noisy_histograms.py`, against 15 before. The test above allows that, so an independent model tester restored this expected failure.
