@@ -17,7 +17,7 @@ compared with scikit-learn's on the known new rows. Chromium read the dashboard 
 - A withdrawn column's values left the cache within 13 s.
 - Of 43 further variants of files, 31 were read correctly and 10 gave an error. Two had chargebacks whose IDs differed in leading zeros or letter case, which are other IDs by the manual.
 - The 13 earlier faults of the dashboard are fixed, and each has a test. The banners' contrast had none, and now has. The shadow of a scrolling table still has none.
-- Three old leads are fixed: an evaluation's report has no `pending` member, a lone surrogate in a segment gives a clear error, and scores near 1e300 can be compared.
+- Three faults that an earlier check suspected are fixed: an evaluation's report has no `pending` member, a lone surrogate in a segment gives a clear error, and scores near 1e300 can be compared.
 
 ## What broke
 

@@ -50,7 +50,7 @@ The manual lacked four facts, and now states them:
 - An evaluation's timeouts, what a member downloads again, unknown protocol fields, and markup in a browser.
 - The limits of tables and specs, a member's memory, and the published quality and speed of full-size jobs.
 
-## Leads
+## Seen once
 
-- `compare` reads a column of own scores as float64, so integers above 2⁵³ tie. An AUC of 0.82 became 0.59.
+- `compare` reads a column of own scores as float64, so integers above 2⁵³ tie. An AUC of 0.82 became 0.59. That was fixed later.
 - A module's factory that raises gives the bare exception as the error, without the module's name.
