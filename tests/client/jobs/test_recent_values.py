@@ -138,6 +138,25 @@ def test_hours_of_several_incomplete_days_are_not_recent(
     assert columns == ["app"] * bool(release_day_count)
 
 
+@pytest.mark.parametrize("first_day_count", [12, 30])
+@pytest.mark.parametrize("end_hour", [7, 24])
+@pytest.mark.parametrize("release_day_count", [0, 2, 4])
+def test_first_day_with_most_rows_hides_no_release(
+    tmp_path, first_day_count, end_hour, release_day_count
+):
+    """The rows of `first_day_count` days have one date, as after an initial load."""
+    table = create_window(0, first_day_count + 10, 500)
+    hours = (table["event_time"].to_numpy() - FIRST_DAY) // np.timedelta64(1, "h")
+    days = np.maximum(hours // 24 - first_day_count + 1, 0)
+    times = FIRST_DAY + (24 * days + hours % 24).astype("timedelta64[h]")
+    table = set_column(table, "event_time", times.astype("datetime64[ms]"))
+    table = set_column(table, "hour", hours % 24)
+    table = set_column(table, "app", np.where(days > 10 - release_day_count, "v9", "v8"))
+    holdout = read_table(tmp_path, table.filter((days < 10) | (hours % 24 < end_hour)))
+    columns = [item.column for item in list_recent_findings(holdout, None)]
+    assert columns == ["app"] * bool(release_day_count)
+
+
 def test_steady_column_is_not_recent_if_all_rows_are_among_the_newest(tmp_path):
     table = create_window(0, 2, 2000)[:2100]
     table = set_column(table, "rare", np.where(np.arange(2100) % 2, table["x0"], np.nan))

@@ -144,7 +144,9 @@ def _compute_daily_shares(matches: Mask, days: Days) -> NDArray[np.float64]:
     An incomplete day has a higher share of some hours or banks, but no more rows of them. Any
     number of the newest days may be incomplete.
     """
-    counts = np.unique_counts(days).counts
+    counts = np.sort(np.unique_counts(days).counts)
+    if np.sum(counts >= MIN_DAILY_ROW_COUNT) >= MIN_DAY_COUNT:
+        counts[-1] = counts[-2]  # The day of an initial load can have most rows.
     usual_row_count = np.median(np.repeat(counts, counts))
     shares, remaining_rows, scale = np.zeros(len(matches)), np.arange(len(days)), 0.0
     while scale < 1 and len(remaining_rows):
