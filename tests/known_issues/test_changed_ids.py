@@ -30,3 +30,16 @@ def test_new_file_in_which_both_classes_recur_counts(tmp_path):
     rows = pa.concat_tables([debits[:200], draw_day(generator)[:200]])
     bank.write_file("february.parquet", replace_column(rows, "id", draw_day(generator)["id"]))
     assert sum(bank.count_rows(model)) == 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each note adds the file's share")
+def test_changed_ids_are_detected_after_warm_starts_on_two_double_charges(tmp_path):
+    bank, model, job_ids = EvaluatingBank(tmp_path), create_model(tmp_path), range(4, 0, -1)
+    generator = np.random.default_rng(1)
+    rows = pa.concat_tables([payments := draw_day(generator, 300, 0), payments[:2]])
+    bank.write_file("small.parquet", replace_column(rows, "id", draw_day(generator, 302)["id"]))
+    bank.write_file("a.parquet", table := draw_day(generator, 3000))
+    for job_id in job_ids:
+        bank.join_job(model, job_id)
+    bank.write_file("a.parquet", replace_column(table, "id", np.arange(len(table))))
+    assert bank.count_rows(model, job_ids, job_ids[0]) == (0, 0)

@@ -22,3 +22,13 @@ def test_day_of_the_month_is_measured_in_a_table_of_five_weeks(tmp_path):
     days = table["event_time"].to_numpy().astype("M8[D]")
     table = set_column(table, "day_of_month", (days - days.astype("M8[M]")).astype(int) + 1)
     assert list_recent_findings(read_table(tmp_path, table), None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="those dates count as usual days")
+def test_two_dates_with_most_rows_hide_no_release(tmp_path):
+    table = create_window(0, 40, 400)
+    days = (table["event_time"].to_numpy() - FIRST_DAY) // np.timedelta64(1, "D")
+    times = FIRST_DAY + np.where(days < 30, days % 2, days - 28).astype("timedelta64[D]")
+    table = set_column(table, "event_time", times.astype("datetime64[ms]"))
+    table = set_column(table, "app", np.where(days >= 36, "v9", "v8"))
+    assert list_recent_findings(read_table(tmp_path, table), None)

@@ -48,3 +48,15 @@ Measuring all periodic values would refuse every table with a risky weekday. Two
 
 The first measures the last day's value, whose earlier month has complete labels. The harm is on the days before it. The second finds nothing once a value occurs twice: a table of 45 days passed, and gave 0.01% on one day.
 The model that it refused gave 0.09% to 0.19% for 23 days, so the refusal would keep an older model that is nearer to its own wrong days. `tests/known_issues/test_recent_values.py` has this case.
+
+## One day with most rows hid every recent value
+
+- **Found by** an independent model tester of the fix for several incomplete days, which caused it. No release had it.
+- **Symptom:** a table's first date had 60% of the rows, as after an initial load. Its last four days had a new release and a twentieth of their fraud labels.
+  On a cluster, the job had no objection to that release. With equal days it had one, and with the fix it has one in both tables.
+- **Cause:** the usual row count is the median over the rows, so it was the first day's. Every later day then seemed incomplete.
+- **Fix:** in a table with eight days of 30 sampled rows, the largest day counts as the second largest. A shorter table may have only one complete day.
+- **Results:** 142 generated tables had such a day and a new value. It was found in 120 before the fix for incomplete days, in 26 after it, and in 120 now.
+  In 1,358 tables of other kinds, with flat, rising, falling and weekly volumes, the counts of findings are the same as before both fixes. Three tables with risky nights had no objection on a cluster.
+- **Left:** two or more such dates (`tests/known_issues/test_recent_values.py`). Limiting more days was not tried, because a weekend could then become the usual day of a short table.
+- **Test:** `test_first_day_with_most_rows_hides_no_release`. Seven of its twelve cases fail without the fix.

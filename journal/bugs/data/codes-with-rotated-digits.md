@@ -48,3 +48,6 @@
 - **Cost:** at most one more input for each such code that the table does not write plainly. The best CPU times of ten runs, on a loaded machine, before and after:
   42 and 58 ms to match 200,000 distinct ASCII texts, 302 and 371 ms for 50,000 other ones, and 40 and 45 ms for 10,000 hidden values in ONNX (0.11 and 0.14 ms for one).
 - **Tests:** `tests/data/features/test_long_hashes.py`, `tests/data/encoding/test_segments.py`, and for a stored model the expected failure `test_code_is_not_scored_as_one_with_rotated_digits`.
+
+A second independent model tester repeated the upgrade of a deployment of 0.5.0 after those repairs. Five jobs were promoted, and an evaluation listed each code once.
+On the three newest models, both releases had an AUC of 0.960 to 0.961 with either spelling. Single scores of plain codes still differ between the releases.

@@ -39,3 +39,5 @@
 - **False matches grow with the files:** in that source, the fraud rows were 3 fewer than 91,713.
 - **Upgrade:** one cluster ran warm jobs with release 0.5.0, then with its members and new replicas, then with members before and after the fix on the same cache directory. Only the last reported no `shared_rows`.
   With IDs as `17.0` or `17,0` in the table and integers at the members, every job stayed warm. NumPy's `%.18e` in both widened the interval of an AUC difference from about .005 to .020, as the smaller report implies.
+- **A second check** compared the faster search with the earlier one on 3,000 generated sources, with empty files and adjacent keys. The results were equal.
+  A member process with 30 directories of 1.5 million rows had a peak memory of 528 and 537 MiB, against 319 MiB before it matched IDs (one run). That is 5 bytes per row. It used 46 s of CPU time, against 39 s.

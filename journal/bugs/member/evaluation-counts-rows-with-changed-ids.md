@@ -24,3 +24,13 @@
 - **Rejected without a run:** the share of equal rows within the new file. One day has a thirtieth of the matches that a window has.
 - **Cost:** changed IDs count again in a file without fraud, and at a member with one file of many equal rows. The new fraud rows are hashed too. A file in which both classes recur is still left out, which is an expected failure.
 - **Tests:** the last three in `tests/member/test_changed_ids.py`, whose nine cases fail without this.
+
+## Open: warm starts turn the rule off
+
+- **Found by:** an independent model tester of the second fix, which caused it. Release 0.5.0 counts such rows in every case.
+- **Symptom:** on a cluster, a bank had 6,000 rows and a file of 300 with two double charges. Its trained file with other IDs was left out after one to three jobs on the same files.
+  After four and five, the evaluation counted its 400 fraud rows. The ATM case above still held.
+- **Cause:** each note adds the small file's 1.3% to the sum, although the notes have the same rows. So does each further join of one job.
+- **Rejected without a run:** counting each file once, or scaling a note's share by its new hashes. Neither bounds the chance matches if each job samples other rows, or replaces only a small file.
+  Correct files would then be left out again.
+- **Test:** the expected failure `test_changed_ids_are_detected_after_warm_starts_on_two_double_charges`. With three jobs, it passes.

@@ -38,3 +38,4 @@ In 12 runs, each replica's other entries kept their bytes, no file had a probe r
   `job 1 is not running`, and asked for no repair. With zeros from one byte later, it repaired the entry. A sector begins at that byte in one of 512 such records.
 - **Fix:** a tombstone with a remainder has another prefix. The same damage is now repaired from a peer. Seeds 0 to 199 of the workload `erasure` have no violation.
 - **Test:** `test_remainder_that_is_zeroed_from_any_offset_is_damaged`.
+- **A second check,** by another model tester, repeated that damage and two of the 12 runs with other seeds. All passed, and so did 600 new seeds of `erasure`.

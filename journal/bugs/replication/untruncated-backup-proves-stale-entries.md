@@ -11,3 +11,7 @@
   250 each of the workloads `files`, `generation-files` and `log`.
 - **Open.** In formats 1 and 2, such a backup is still joined to a term that begins directly after it. That is [the known limit](backup-over-newer-log.md), inside a segment too.
 - **Test.** `test_backup_that_is_written_without_truncation_is_never_read_as_committed`. Without the fix, 8 of its 16 cases fail.
+- **An independent check** found no regression. Four deployments of 0.4.0 and 0.5.0 were upgraded, two with unchanged programs and up to 5 segments, and two with smaller segments, up to 58.
+  Each had eight faults with kills: torn appends, an erasure, a lost index, lost headers, a truncated segment, and three such backups with 11 to 63 replaced entries.
+  Every replica became ready and kept every committed entry. So did 600 new seeds each of `files` and `generation-files`.
+  Eight such backups passed without the fix too, so the bug itself has still not been shown on real processes.

@@ -53,3 +53,6 @@ It also decoded the members' scores before it checked the table's size. That sto
 and a refusal protects no earlier model.
 
 **No rule can decide the rest.** A table that lacks a column is the correct table of a consortium that chose to omit it. Members read only the job's columns, so every message is the same in both cases.
+
+**A second independent check** of the recorded thresholds found no regression on a cluster. Eight correct first jobs had no objection: flags, one categorical column, weak or separable classes, and columns with 3,000 values.
+Both tables that labelled half or three quarters of their fraud as legitimate were refused, and the same table with all labels was not.
