@@ -244,6 +244,7 @@ def test_job_that_keeps_the_network_alone_discards_the_boosting_rounds(rule_coun
     assert [item.status for item in outcomes.list_outcomes(False)][4:] == ["participated", status]
     assert tracker.outcome.is_network_alone == ("alone" in tracker.outcome.description)
     assert tracker.outcome.is_network_alone == (not rule_count)
+    assert tracker.outcome.is_network_alone == ("members' fraud" in tracker.outcome.description)
 
 
 def test_status_follows_the_weights_in_the_opened_sums():

@@ -21,7 +21,8 @@ class BoostingTracker:
         is_network_alone = record.snapshot.is_final and not rule_count
         rounds = f"Boosting ran in versions {version + 1} to {record.version}"
         description = (
-            f"{rounds}, and the job kept the network alone, because rules did not validate better."
+            f"{rounds}, and the job kept the network alone, because rules did not validate better, "
+            "or cost the members' fraud rows more AUC than the validation rows gained."
             if is_network_alone
             else f"{rounds}, and the model has {rule_count:,} rules. They changed the held-out AUC "
             f"from {network.auc:.4f} to {metrics.auc:.4f}, and the recall at 0.1% false positives "
