@@ -97,6 +97,7 @@ Confirmed rules can remove that deficit from a second column that has the bank's
 
 Seven of those seeds were selected because a first run failed on them. The remaining failures of the first row are the known issue of members that lack only a bank's fraud rows.
 The test now has three seeds that fail without the repair.
+A second tester confirmed that. In 24 jobs whose reference has an ended attack, half of them with a member that returns, the repair changed no AUC and blocked no column.
 
 | Other checks, most of them before the repair | Result |
 |---|---|
