@@ -31,7 +31,7 @@ A model tester logged each job's bound and its limit, which is twice the validat
 | 32 in process with 3 to 100 members, of which 5%, rounded up, forge scores: before the first rule, in the last round, or both. They include a dominant member and mixed small batches | None falls back. The forged loss is up to .74, and the bound is at most -.013 |
 | Two of `simulate` on `bank_pilot` with forged scores and inflated counts, one with a killed leader and one with an offset | Both keep their rules, with a bound of -.017 and -.016 |
 | 89 honest ones in process: drift, late and wrong labels, investigation units, slow and absent members, wide tables, all five objectives | None falls back. The nearest is .006 under its limit, with two network rounds and wrong labels on half of the members' fraud rows |
-| `bank_pilot`, rules-40k, `card_window-900k` and `instant_scams` | The bounds are -.018, -.031, -.016 and -.025, and the limits .007, .065, .020 and .046 |
+| `bank_pilot`, rules-40k, `card_window-900k`, `card_window` and `instant_scams` | The bounds are -.018, -.031, -.016, -.020 and -.025, and the limits .007, .065, .020, .029 and .046 |
 | The burst in `simulate`, with a killed leader in the stage | It falls back, from .632 to .761, without a violation |
 | Real processes with members of 0.5.0: a job of 0.5.0 is upgraded in the stage. A warm start then gets an enrollment, a revocation and a failover there | Both keep their rules. The upgraded job has no earlier scores, so it skips the check |
 | 20,000 members, on synthetic segments | The state grows by 38 kB after compression, and the float16 shares add up to 1.00000 |
