@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.training.contract.settings import TrainingSettings
+from fedauc.trees.ensemble import decode_ensemble
 from testing.in_process import run_rounds
 from tests.training.holder_jobs import SETTINGS as HOLDER_SETTINGS
 from tests.training.support import create_reference
@@ -16,6 +17,7 @@ from tests.trees.support import draw_shifted_classes
 
 BANK_INDEX, FRAUD_INDEX, LEGITIMATE_INDEX = 4, 0, 1
 DEPARTURE_VERSION, LAST_VERSION = 11, 20
+INTERVAL_INPUT_INDEX = 3  # The input that `SELECTORS["interval"]` reads.
 MAX_AUC_LOSS = 0.002  # As in tests/trees/test_missing_rows.py.
 
 expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
@@ -30,6 +32,17 @@ def test_rules_do_not_learn_the_absence_of_a_member_with_100_reference_fraud_row
         settings = replace(SETTINGS, reference_fraction=0, seed=seed)
         results = list(islice(run_rounds(consortium, settings, outages=outages), LAST_VERSION))
         assert results[-1].metrics.auc > results[DEPARTURE_VERSION - 1].metrics.auc - MAX_AUC_LOSS
+
+
+@expect_failure(reason="a blocked feature keeps the residuals that the step rows confirm")
+def test_rules_do_not_read_the_column_that_identifies_an_absent_member():
+    consortium = create_consortium(LEGITIMATE_INDEX, SELECTORS["interval"])
+    outages = {BANK_INDEX: range(LAST_VERSION)}
+    rounds = run_rounds(consortium, SETTINGS, outages=outages, evaluation_interval=99)
+    *_, last_result = islice(rounds, LAST_VERSION)
+    ensemble = decode_ensemble(last_result.get_model()[1])
+    input_indexes = np.array([column.min_input_width - 1 for column in ensemble.columns])
+    assert np.count_nonzero(input_indexes[ensemble.nodes.columns] == INTERVAL_INPUT_INDEX) == 0
 
 
 @expect_failure(reason="only the boosting stage tests for missing rows")
