@@ -56,7 +56,7 @@ Four had that timeout, because the cluster had [stopped for the lost versions](w
 
 ## The tester's own mistakes
 
-- The longer case of core-1 first gave an error, before any fedauc process had started: its SeaweedFS accepted no write. Two such servers had the same ports in different namespaces, and name their Unix sockets by port.
+- The longer case of core-1 first gave an error, before any fedauc process had started: its SeaweedFS accepted no write. The likely cause is that two such servers had the same ports in different namespaces, and name their Unix sockets by port.
   With separate ports, the case passed twice.
 - The first adaptation of operations-8 added a fifth replica that never started. It passed on 0.5.0 too, so it was discarded.
 - Four adapted copies first failed on 0.5.0 because that environment lacked scikit-learn. They ran again with it.
