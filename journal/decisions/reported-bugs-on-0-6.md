@@ -7,7 +7,7 @@ Another model tester, who wrote none of the fixes, ran all 148 cases on the froz
 | Result | Cases | Meaning |
 |---|---|---|
 | Fixed | 125 | The unchanged script passes |
-| Adapted | 10 | The script's steps or limit no longer fit the product. An adapted copy passes, and shows the bug on 0.5.0, except for H20 |
+| Adapted | 10 | The script's steps or limit no longer fit the product. An adapted copy passes, and shows the bug on 0.5.0 |
 | Open | 13 | 11 were known to be open. The two of promises-10 had been fixed, and fail again in some runs |
 
 ## Method
@@ -52,7 +52,7 @@ Four had that timeout, because the cluster had [stopped for the lost versions](w
 | core-4 | The archive's object 0 is now a list of one number, which the script takes for an entry | Skips object 0 |
 | operations-8, learner | One stopped follower no longer fails a change to four replicas | Also removes a running replica, so the change fails. If the copy has rows, `erase` must fail and name it |
 | operations-2 (two) | The analyst's evaluation is accepted, but has no new rows. If it fails before `--no-wait` returns, the script takes that exit status for the refusal | Adds new rows, and waits until the trial and the evaluation have succeeded |
-| H20 | The script waits 40 s, and a trial now [yields after 30 minutes](../bugs/rounds/trial-delayed-the-daily-job.md) | Waits 1,830 s. Its result is not recorded yet |
+| H20 | The script waits 40 s, and a trial now [yields after 30 minutes](../bugs/rounds/trial-delayed-the-daily-job.md) | Waits 1,830 s, with a trial of 100,000 rounds whose members run a tenth of the time. The daily job waited 1,801 s, and on 0.5.0 had not started. It ran once, at 731749ae, which has the frozen source. A wait of 40 s would still fail, by design |
 
 ## The tester's own mistakes
 
