@@ -32,3 +32,21 @@ in the boosting stage. With the old commit it keeps its full weight throughout.
 
 The screening of the boosting stage stays, because hostile members cost .024 AUC without it, and the table above shows no loss of quality.
 The [known issues](../../docs/reference/known-issues.md#hostile-members) list the honest member's loss of weight.
+
+## The fixes after the speed work
+
+The same command, with the seeds 8401 to 8403. The commits 89fb37d5 (old) and 164b7bf0 (new) alternated in the same way.
+
+| Preset | Commit | Seconds per job | Versions | First commit, s | Median AUC (worst) | Median recall at 0.1% (worst) |
+|---|---|---|---|---|---|---|
+| `card_window` | old | 73.1, 68.0, 65.1 | 173, 177, 172 | 10.5, 7.5, 7.6 | .9483 (.9478) | .436 (.435) |
+| | new | 69.5, 72.1, 69.8 | 173, 178, 178 | 7.5, 7.9, 7.6 | .9476 (.9475) | .431 (.431) |
+| `instant_scams` | old | 67.6, 67.2, 71.0 | 182, 186, 188 | 6.1, 6.0, 6.1 | .9392 (.9389) | .299 (.292) |
+| | new | 74.7, 61.7, 72.2 | 185, 149, 185 | 7.0, 6.8, 6.7 | .9387 (.9386) | .294 (.290) |
+| `bank_pilot` | old | 36.1, 40.1, 38.6 | 59, 68, 61 | 2.9, 2.7, 3.1 | .9348 (.9347) | .245 (.233) |
+| | new | 50.7, 44.4, 44.8 | 81, 77, 78 | 4.1, 4.2, 3.8 | .9348 (.9346) | .237 (.229) |
+
+- `card_window` takes as long, and loses .0007 AUC and .005 recall. The counts' stronger noise was expected to cost that much.
+- `bank_pilot` has 17 more versions, takes 6 s longer, and has .007 less recall, which is within its seeds' range. The cause was not traced.
+- The first commit of the two smaller presets comes about a second later. That was not traced either.
+- No job excluded a member, or had an election.

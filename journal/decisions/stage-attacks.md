@@ -38,3 +38,16 @@ So the screens before these fixes exceeded the margin too. The absence alone now
   So the counts are the likely loss: weak noise in all three folds passes their comparison with each other.
 - With `ipm_offset`, the first rules lowered the AUC, and the job ended after 49 versions instead of 185.
 - With `shared_noise`, the honest members' mean weight fell to .63 late in the stage, against .95 at fdbf6b30. With the set absent, it fell to .77, against .61.
+
+## After the fix of the blocks
+
+These ran at 164b7bf0, with [the later repair](../bugs/trees/blocked-features-exceed-the-margin.md) and [the check of the members' loss](../bugs/trees/rules-undo-a-shared-burst.md), on seeds that no earlier job had.
+Someone other than the fix's author started them. No job named an honest member.
+
+| Table and seed | Absence | `ipm_offset@2` in boosting | `isotropic_noise@0.05` in boosting | `shared_noise@0.12` |
+|---|---|---|---|---|
+| `card_window`, 80301 | .0051 | .0080 (.0029) | .0067 (.0016) | .0031 (-.0020) |
+| `instant_scams`, 80301 | .0018 | .0037 (.0019) | .0046 (.0028) | .0038 (.0020) |
+| The same, 80302 | .0006 | .0031 (.0025) | .0028 (.0023) | .0040 (.0034) |
+
+The plan `stages` and the full grid were not repeated.

@@ -245,3 +245,19 @@ So that loss did not repeat, and another seed lost .002. All are within the marg
 
 The counts have had up to 5.5 times the noise since those runs, and screening has changed. How long do the same three jobs take on the final code?
 One machine cannot tell, because the members would share their cores with the replicas. The smallest layout is one deployment of 13 machines per member count.
+
+## The last run: dfdafcda
+
+Two deployments ran at once, without tracing, on the seeds 8501 to 8503, and 8511 to 8513 for the warm starts. During the third runs, the operator's machine scored earlier versions at the lowest priority.
+The hosts were busy: other tenants took 5% to 60% of the replicas' and members' busy CPU time. So 89fb37d5 ran once on the same machines, with the second seed. That is a control, and no comparison of three pairs.
+
+| Job | To target, s | Whole job, s | Final AUC; recall | 89fb37d5: to target; whole job, s |
+|---|---|---|---|---|
+| 300 members, first day | 48.9, 84.1, **never** | 137, 166, 119 | .9475; .432, .9476; .432, .9457; **.404** | 57.0; 140 |
+| The next day's warm start | 39.3, 52.5, 44.4 | 117, 132, 111 | .9477; .429, .9478; .428, .9472; .430 | |
+| 1,000 members | 80.5, 74.7, 65.2 | 180, 168, 155 | .9500; .415, .9498; .419, .9496; .414 | 68.8; 153 |
+
+- The control took 57 s where its commit had taken 42 to 51 s, so the machines explain a part of the longer times. [On one idle machine](cost-of-the-0-6-fixes.md#the-fixes-after-the-speed-work), whole jobs take as long as before.
+- The run of 84 s reached the target at version 70, against 45 in the first run and 50 in the control. Many of its rounds closed without a few members. Its cause was not traced.
+- The third run's last version [lowered its rules' weight](../bugs/trees/blend-selection-lowers-proven-rules.md). The version before it was above the target.
+- No job had an election, or excluded a member.
