@@ -132,9 +132,11 @@ def limit_descriptors(deployment: LinkedDeployment, target: ReplicaStatus) -> It
     limits = fork_server.rlimit(psutil.RLIMIT_NOFILE)
     fork_server.rlimit(psutil.RLIMIT_NOFILE, (fork_server.num_fds() + 2, limits[1]))
     os.kill(target.worker_pids[0], signal.SIGKILL)
-    yield
-    with suppress(psutil.NoSuchProcess):
-        fork_server.rlimit(psutil.RLIMIT_NOFILE, limits)
+    try:
+        yield
+    finally:
+        with suppress(psutil.NoSuchProcess):
+            fork_server.rlimit(psutil.RLIMIT_NOFILE, limits)
 
 
 @contextmanager

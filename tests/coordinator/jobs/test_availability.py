@@ -55,10 +55,13 @@ def test_job_finishes_during_the_fault(runner, deployment, fault_name, expected_
             job = await deployment.submit_job(2)
             progress = [item async for item in deployment.client.watch_job(job.job_id)]
             assert progress[-1].status.job.state == "finished"
-            status = (await deployment.cluster.wait_until_healthy(0))[leader.replica_id]
-            if expected_reason:
-                assert expected_reason in status.log.detail
-                assert not status.is_serving
+            # The job can end before the killed worker's replacement has started and failed.
+            while True:
+                status = (await deployment.cluster.wait_until_healthy(0))[leader.replica_id]
+                assert not (expected_reason and status.is_serving)
+                if not expected_reason or expected_reason in status.log.detail:
+                    break
+                await asyncio.sleep(0.1)
 
     runner.run(asyncio.wait_for(run_job(), TIMEOUT_SECONDS))
 
