@@ -78,7 +78,7 @@ def test_unusable_files_are_rejected(tmp_path, model, monkeypatch):
             load_model(path)
     path.write_bytes(content)
     monkeypatch.setattr(model_file, "FORMAT_VERSION", 1)
-    with pytest.raises(ModelFileError, match="format version 5"):
+    with pytest.raises(ModelFileError, match="format version 6"):
         load_model(path)
 
 

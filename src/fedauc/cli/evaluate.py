@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fedauc.cli.csv_option import CsvOptions, parse_csv_options
-from fedauc.cli.model_options import AllowedModules
+from fedauc.cli.model_options import AllowedModules, AmountColumn
 from fedauc.cli.options import JsonOutput, ModelName, open_cluster, print_json, print_table
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import DEFAULT_MODEL
@@ -50,6 +50,10 @@ def show_evaluation(
     weight_column: Annotated[
         str | None, typer.Option(help="Add the recall weighted by this column, such as the amount.")
     ] = None,
+    amount_column: AmountColumn = None,
+    fraud_rate: Annotated[
+        float | None, typer.Option(help="With --amount-column: the traffic's share of fraud.")
+    ] = None,
     json_output: JsonOutput = False,
 ) -> None:
     """Measure a model and its alert thresholds on the rows of TABLE."""
@@ -65,6 +69,8 @@ def show_evaluation(
         csv=parse_csv_options(csv),
         by=by,
         weight_column=weight_column,
+        amount_column=amount_column,
+        fraud_rate=fraud_rate,
         may_fork=True,
         notes=_find_notes([model]),
     )
@@ -73,25 +79,28 @@ def show_evaluation(
         return
     for result in filter(None, [evaluation.all_rows, evaluation]):
         _print_metrics({"model": result}, is_untrained=bool(result.all_rows))
-        _print_thresholds(result, weight_column)
-        _print_segments(result, by, weight_column)
+        _print_thresholds(result.thresholds, "score", amount_column or weight_column)
+        _print_thresholds(result.loss_thresholds, "expected loss", amount_column)
+        _print_segments(result, by, amount_column or weight_column)
         print()
     _print_limits("" if evaluation.all_rows else evaluation.note, [trained_model])
 
 
-def _print_thresholds(evaluation: "Evaluation", weight_column: str | None) -> None:
+def _print_thresholds(
+    outcomes: "list[ThresholdOutcome]", name: str, weight_column: str | None
+) -> None:
     rows: list[list[object]] = [
         [
             f"{100 * outcome.stated_false_positive_rate:g}%",
             f"{outcome.score:.4f}",
             *_format_outcome(outcome, weight_column),
         ]
-        for outcome in evaluation.thresholds
+        for outcome in outcomes
         if outcome.stated_false_positive_rate <= MAX_PRINTED_RATE
     ]
     if rows:
         print()
-        names = ["threshold for", "score above", "false positives here", "recall here"]
+        names = ["threshold for", f"{name} above", "false positives here", "recall here"]
         print_table(names + [f"by {weight_column}"] * bool(weight_column), rows)
 
 
@@ -205,6 +214,10 @@ def _print_limits(selection_error: str, models: "list[TrainedModel | str]") -> N
         print(f"Rows that the split rule never trains on: no result, because {selection_error}")
     has_reserved_rows = all(isinstance(m, str) or m.feature_spec.member_rule for m in models)
     print(RESERVED_ROWS_WARNING if has_reserved_rows else MEMBER_ROWS_WARNING)
+    if days := [
+        m.adaptation.report.last_day for m in models if not isinstance(m, str) and m.adaptation
+    ]:
+        print(f"warning: the adaptation has used rows up to {max(days)}; use later rows")
 
 
 def _print_metrics(evaluations: dict[str, "Evaluation"], is_untrained: bool) -> None:

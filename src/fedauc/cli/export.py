@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from fedauc.cli.model_options import AllowedModules, FalsePositiveRate, FraudRate
+from fedauc.cli.model_options import AllowedModules, AmountColumn, FalsePositiveRate, FraudRate
 from fedauc.cli.options import ModelName, open_cluster
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import DEFAULT_MODEL
@@ -44,6 +44,7 @@ def export_model(
     ] = None,
     false_positive_rate: FalsePositiveRate = None,
     fraud_rate: FraudRate = None,
+    amount_column: AmountColumn = None,
     allow_module: AllowedModules = None,
     standard_operators: Annotated[
         bool,
@@ -59,9 +60,9 @@ def export_model(
 
     location = parse_location(output)
     is_onnx = (model_format or location.path.suffix.lower()[1:]) == ModelFormat.ONNX
-    if not is_onnx and (false_positive_rate, fraud_rate) != (None, None):
+    if not is_onnx and (false_positive_rate, fraud_rate, amount_column) != (None, None, None):
         raise FedaucError(
-            "--false-positive-rate and --fraud-rate add outputs to an ONNX model; "
+            "--false-positive-rate, --fraud-rate and --amount-column add outputs to an ONNX model; "
             "with a safetensors model, pass them to `fedauc predict`"
         )
     if standard_operators and not is_onnx:
@@ -106,6 +107,7 @@ def export_model(
             allow_module or (),
             false_positive_rate=false_positive_rate,
             fraud_rate=fraud_rate,
+            amount_column=amount_column,
             standard_operators=standard_operators,
         )
     else:

@@ -15,3 +15,7 @@ FraudRate = Annotated[
     float | None,
     typer.Option(help="Add `probability`, calibrated for traffic with this share of fraud."),
 ]
+AmountColumn = Annotated[
+    str | None,
+    typer.Option(help="Alert by `expected_loss`: the probability of fraud times this column."),
+]

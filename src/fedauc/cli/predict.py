@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from fedauc.cli.csv_option import CsvOptions, parse_csv_options
-from fedauc.cli.model_options import AllowedModules, FalsePositiveRate, FraudRate
+from fedauc.cli.model_options import AllowedModules, AmountColumn, FalsePositiveRate, FraudRate
 
 
 def predict_scores(
@@ -21,6 +21,7 @@ def predict_scores(
     ] = None,
     false_positive_rate: FalsePositiveRate = None,
     fraud_rate: FraudRate = None,
+    amount_column: AmountColumn = None,
     explain: Annotated[
         int,
         typer.Option(min=0, metavar="N", help="Add the N columns that raise each score the most."),
@@ -40,6 +41,7 @@ def predict_scores(
         allow_module or (),
         false_positive_rate=false_positive_rate,
         fraud_rate=fraud_rate,
+        amount_column=amount_column,
         reason_count=explain,
         may_fork=True,
         csv=parse_csv_options(csv),

@@ -4,11 +4,13 @@
 - A model file is data. The PyTorch module that it names is imported only if the caller lists it
   in `allowed_modules`.
 - A model file may leave the consortium, so it has only the spec that members receive.
+- An adapted model contains its shared model unchanged. Its features start with the shared ones.
 """
 
 import errno
 import os
 from collections.abc import Collection
+from datetime import date
 from math import prod
 from pathlib import Path
 
@@ -16,21 +18,24 @@ import msgspec
 import numpy as np
 import safetensors
 import safetensors.numpy
+from msgspec.structs import replace
 
 from fedauc.algorithms.calibration import Calibration
+from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import FloatArray, Model, ModelSettings, ModuleSignature
-from fedauc.algorithms.thresholds import MAX_FALSE_POSITIVE_RATE
+from fedauc.algorithms.thresholds import MAX_FALSE_POSITIVE_RATE, Threshold
 from fedauc.arguments import list_names
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.storage.locations import parse_location
 from fedauc.errors import FedaucError, report_file_errors
-from fedauc.protocol.stored_model import create_member_spec
+from fedauc.protocol.stored_model import Lineage, create_member_spec
+from fedauc.trees.columns import Column
 from fedauc.trees.ensemble import Ensemble, decode_ensemble
 
 # Each version only adds fields with defaults or value types, so the same structs decode them all.
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 _METADATA_KEY = "fedauc"
 _FLAT_TENSOR_NAME = "weights"
 _ENSEMBLE_TENSOR_NAME = "fedauc/ensemble"
@@ -38,6 +43,39 @@ _ENSEMBLE_TENSOR_NAME = "fedauc/ensemble"
 
 class ModelFileError(FedaucError):
     """The model cannot be read or used."""
+
+
+class LocalTrees(msgspec.Struct, frozen=True):
+    """The score is `shared_weight` times the shared score, plus the trees' sum."""
+
+    shared_weight: float
+    columns: tuple[Column, ...]  # The trees read their bins. The numeric ones come first.
+    text: str  # LightGBM's model format.
+
+
+class AdaptationReport(msgspec.Struct, frozen=True, kw_only=True):
+    """How `adapt_model` decided. Each pair of row counts is (fraud, legitimate)."""
+
+    outcome: str
+    private_columns: list[str]
+    ignored_columns: dict[str, str]  # Why each other column of the table is no feature.
+    time_column: str
+    first_validation_day: date
+    last_day: date
+    training_row_counts: tuple[int, int]
+    validation_row_counts: tuple[int, int]
+    validation_note: str  # Whether the validation rows have trained the shared model.
+    auc_gain: Estimate | None  # Of the trees, kept or not. None if none were trained.
+    fraud_rate: float
+    amount_column: str | None
+
+
+class Adaptation(msgspec.Struct, frozen=True, kw_only=True):
+    report: AdaptationReport
+    shared_feature_count: int
+    shared_metrics: Metrics | None
+    trees: LocalTrees | None  # None if the shared model gives the score.
+    loss_thresholds: list[Threshold]  # Of the expected loss, at the report's `fraud_rate`.
 
 
 class TrainedModel(msgspec.Struct, frozen=True, kw_only=True):
@@ -49,13 +87,26 @@ class TrainedModel(msgspec.Struct, frozen=True, kw_only=True):
     label: str
     metrics: Metrics | None = None
     ensemble: bytes = b""  # The encoded rules. Empty if the network alone gives the score.
+    lineage: Lineage | None = None  # Releases before 0.7.0 did not store it.
+    adaptation: Adaptation | None = None  # If set, `metrics` are those of the bank's rows.
+
+    def get_shared_model(self) -> "TrainedModel":
+        if not (adaptation := self.adaptation):
+            return self
+        features = self.feature_spec.features[: adaptation.shared_feature_count]
+        spec = replace(self.feature_spec, features=features)
+        return replace(self, feature_spec=spec, metrics=adaptation.shared_metrics, adaptation=None)
 
     def get_weights(self) -> FloatArray:
         return np.frombuffer(self.weights, np.float32)
 
-    def get_threshold(self, false_positive_rate: float) -> float:
+    def get_threshold(
+        self, false_positive_rate: float, thresholds: list[Threshold] | None = None
+    ) -> float:
         """Return the score that this share of the legitimate held-out rows exceeded."""
-        thresholds = self._get_calibrated_metrics()[0].thresholds
+        thresholds = (
+            self._get_calibrated_metrics()[0].thresholds if thresholds is None else thresholds
+        )
         rates = [threshold.false_positive_rate for threshold in thresholds]
         if not 0 < false_positive_rate <= MAX_FALSE_POSITIVE_RATE:
             raise ModelFileError(
@@ -63,8 +114,9 @@ class TrainedModel(msgspec.Struct, frozen=True, kw_only=True):
                 f"most {MAX_FALSE_POSITIVE_RATE:g}, such as 0.001 for 0.1%"
             )
         if not rates or false_positive_rate < rates[0]:
+            source = "validation days" if self.adaptation else "held-out table"
             raise ModelFileError(
-                f"false-positive rate {false_positive_rate:g}: the model's held-out table had too "
+                f"false-positive rate {false_positive_rate:g}: the model's {source} had too "
                 "few legitimate rows" + (f" for a rate below {rates[0]:g}" if rates else "")
             )
         scores = [threshold.score for threshold in thresholds]
@@ -88,7 +140,7 @@ class TrainedModel(msgspec.Struct, frozen=True, kw_only=True):
                 f"the model runs the Python code {module!r}; "
                 f"if you trust it, pass --allow-module {module} (allowed_modules in Python)"
             )
-        network = create_spec_model(self.model_settings, self.feature_spec)
+        network = create_spec_model(self.model_settings, self.get_shared_model().feature_spec)
         if len(self.weights) != 4 * network.parameter_count:
             raise ModelFileError(
                 f"the model has {len(self.weights) // 4} weights, "
@@ -102,7 +154,7 @@ class TrainedModel(msgspec.Struct, frozen=True, kw_only=True):
             return None
         try:
             ensemble = decode_ensemble(self.ensemble)
-            ensemble.check_inputs(self.feature_spec.input_width)
+            ensemble.check_inputs(self.get_shared_model().feature_spec.input_width)
         except ValueError as error:
             raise ModelFileError(f"the model's rules are invalid: {error}") from error
         return ensemble
@@ -137,7 +189,7 @@ def save_model(
     else:
         tensors = {_FLAT_TENSOR_NAME: model.get_weights()}
     spec = create_member_spec(model.feature_spec)
-    description = msgspec.structs.replace(model, feature_spec=spec, weights=b"", ensemble=b"")
+    description = replace(model, feature_spec=spec, weights=b"", ensemble=b"")
     metadata = _Metadata(FORMAT_VERSION, list(tensors), description, bool(model.ensemble))
     rules = {_ENSEMBLE_TENSOR_NAME: np.frombuffer(model.ensemble, np.uint8)}
     content = safetensors.numpy.save(
@@ -170,7 +222,7 @@ def load_model(path: str | Path) -> TrainedModel:
         raise ModelFileError(f"{path}: cannot read the safetensors model: {error}") from error
     if not all(tensor.dtype == np.float32 and np.isfinite(tensor).all() for tensor in tensors):
         raise ModelFileError(f"{path}: every weight must be a finite float32")
-    model = msgspec.structs.replace(
+    model = replace(
         metadata.model,
         model_settings=_restore_signature(metadata, tensors),
         weights=b"".join(tensor.tobytes() for tensor in tensors),
@@ -191,7 +243,7 @@ def _restore_signature(metadata: _Metadata, tensors: list[FloatArray]) -> ModelS
     shapes = [(name, tensor.shape) for name, tensor in zip(names, tensors, strict=True)]
     if metadata.model.feature_spec.list_lookup_inputs():
         shapes.pop()
-    return msgspec.structs.replace(settings, module_signature=ModuleSignature(tuple(shapes)))
+    return replace(settings, module_signature=ModuleSignature(tuple(shapes)))
 
 
 def _decode_metadata(path: str | Path, entries: dict[str, str]) -> _Metadata:

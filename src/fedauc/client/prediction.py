@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterator, Sequence
 from itertools import chain
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -13,11 +14,13 @@ import pyarrow.parquet as pq
 from fedauc.algorithms.model import FloatArray
 from fedauc.arguments import list_names
 from fedauc.client.model_file import TrainedModel
+from fedauc.client.scoring.expected_loss import ExpectedLoss
 from fedauc.client.scoring.explanation import Explainer
 from fedauc.client.scoring.few_rows import FewRowsEncoder, select_plain_columns
 from fedauc.client.scoring.kept_types import cast_values
 from fedauc.client.scoring.prediction_input import PredictionInput
 from fedauc.client.scoring.scorer import Scorer
+from fedauc.data.batches.batch import Batch
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.errors import DataError
 from fedauc.data.storage.locations import parse_location
@@ -48,7 +51,8 @@ class Predictor:
     """Computes the columns of `fedauc predict`: the kept ones, `score`, and those requested.
 
     `false_positive_rate` adds `alert`, and `fraud_rate` adds `probability`. `reason_count` adds
-    `reason_1`, `reason_1_effect` and so on.
+    `reason_1`, `reason_1_effect` and so on. `amount_column` adds `expected_loss`, on which `alert`
+    then depends.
 
     `may_fork` scores large tables several times faster, in forked processes. It is off because
     forking is unsafe in a program with other threads (journal/decisions/prediction-processes.md).
@@ -61,6 +65,7 @@ class Predictor:
         *,
         false_positive_rate: float | None = None,
         fraud_rate: float | None = None,
+        amount_column: str | None = None,
         reason_count: int = 0,
         may_fork: bool = False,
         csv: CsvSettings = UNDECLARED,
@@ -71,13 +76,16 @@ class Predictor:
         self._scorer = Scorer(model, allowed_modules, may_fork)
         self._few_rows_encoder = FewRowsEncoder(model.feature_spec, self._scorer.encoder)
         self._fraud_rate = fraud_rate
+        self._amount_columns = [amount_column] if amount_column else []
+        self._loss = ExpectedLoss(model, fraud_rate) if amount_column else None
+        get_threshold = (self._loss or model).get_threshold
         self._threshold = (
-            None if false_positive_rate is None else model.get_threshold(false_positive_rate)
+            None if false_positive_rate is None else get_threshold(false_positive_rate)
         )
         self._explainer = Explainer(self._scorer, reason_count) if reason_count else None
         # This also loads the rules' compiled code, before the first row and before any fork.
         no_inputs = np.empty((0, model.feature_spec.input_width), np.float32)
-        self._empty_columns = self._compute_columns(no_inputs)
+        self._empty_columns = self._compute_columns(no_inputs, np.empty(0))
 
     def score_table(
         self, table: str | Path | pa.Table, kept_columns: Sequence[str] = ()
@@ -117,7 +125,15 @@ class Predictor:
         inputs = self._few_rows_encoder.encode_table(table)
         if inputs is None or (columns := select_plain_columns(table, kept_columns)) is None:
             return None
-        return pa.table(columns | self._compute_columns(inputs))
+        amounts = None
+        if self._loss:
+            (cells,) = (select_plain_columns(table, self._amount_columns) or {"": None}).values()
+            if not (
+                cells and (pa.types.is_floating(cells.type) or pa.types.is_integer(cells.type))
+            ):
+                return None
+            amounts = cells.to_numpy()
+        return pa.table(columns | self._compute_columns(inputs, amounts))
 
     def _check_kept_columns(self, kept_columns: Sequence[str]) -> list[str]:
         for name in self._empty_columns.keys() & (names := list_names(kept_columns)):
@@ -129,14 +145,15 @@ class Predictor:
     ) -> Iterator[pa.Table]:
         """Yield at least one table."""
         kept_columns = self._check_kept_columns(kept_columns)
-        source, is_empty = (
-            PredictionInput(table, self._scorer.spec, kept_columns, csv=self._csv),
-            True,
-        )
-        encode_batch = self._scorer.encoder.encode_batch
-        for batch, columns in self._scorer.map_batches(
-            source, lambda batch: self._compute_columns(encode_batch(batch))
-        ):
+        spec, names, is_empty = self._scorer.spec, self._amount_columns, True
+        source = PredictionInput(table, spec, kept_columns, names, csv=self._csv)
+        source.require_columns(names)
+
+        def process_batch(batch: Batch) -> dict[str, pa.Array]:
+            inputs = self._scorer.encoder.encode_batch(batch)
+            return self._compute_columns(inputs, *map(batch.read_numbers, names))
+
+        for batch, columns in self._scorer.map_batches(source, process_batch):
             is_empty = False
             part = pa.table(source.get_kept_columns(batch) | columns)
             indexes = source.list_output_indexes(batch)
@@ -145,11 +162,13 @@ class Predictor:
             no_text = pa.array([], pa.string())
             yield pa.table(dict.fromkeys(kept_columns, no_text) | self._empty_columns)
 
-    def _compute_columns(self, inputs: FloatArray) -> dict[str, pa.Array]:
-        scores = self._scorer.compute_scores(inputs)
+    def _compute_columns(self, inputs: FloatArray, amounts: Any = None) -> dict[str, pa.Array]:
+        scores = ranks = self._scorer.compute_scores(inputs)
         columns = {"score": pa.array(scores)}
+        if self._loss:
+            columns["expected_loss"] = pa.array(ranks := self._loss.compute_losses(scores, amounts))
         if self._threshold is not None:
-            columns["alert"] = pa.array(scores > self._threshold)
+            columns["alert"] = pa.array(ranks > self._threshold)
         if self._fraud_rate is not None:
             calibration = self._model.get_calibration()
             probabilities = calibration.compute_probabilities(scores, self._fraud_rate)

@@ -111,11 +111,11 @@ class ModelFile:
     def read_model(self) -> bytes:
         try:
             if (digest := self._compute_file_digest()) != self._cached_digest:
-                fields = msgspec.structs.asdict(load_model(self._path))
-                data = encode_stored_model(StoredModel(**fields))
+                model = msgspec.convert(load_model(self._path), StoredModel, from_attributes=True)
+                data = encode_stored_model(model)
                 self._cached_data = self._received.get(compute_model_digest(data), data)
                 self._cached_digest = digest
-        except (OSError, FedaucError):
+        except (OSError, FedaucError, msgspec.ValidationError):
             return b""
         return self._cached_data
 

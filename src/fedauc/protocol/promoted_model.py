@@ -29,7 +29,8 @@ NO_PROMOTION = PromotedModel(0, b"", b"")  # Sent only to a member that has a mo
 
 
 def encode_stored_model(model: StoredModel) -> bytes:
-    return encode_instruction(model, [f"feature_spec.{name}" for name in IGNORABLE_SPEC_FIELDS])
+    names = [f"feature_spec.{name}" for name in IGNORABLE_SPEC_FIELDS]
+    return encode_instruction(model, names + ["lineage"] * bool(model.lineage))
 
 
 def decode_stored_model(data: bytes) -> StoredModel:

@@ -2,9 +2,30 @@
 
 import msgspec
 
+from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import ModelSettings
 from fedauc.data.features.spec import FeatureSpec
+
+
+class Lineage(msgspec.Struct, frozen=True, kw_only=True):
+    """What a bank may know of a version's job. A digest covers it, so it never changes."""
+
+    model_name: str
+    job_id: int
+    digest: str  # Of the version's log record.
+    created_at: float
+    software_version: str
+    parent_version: int | None  # Of a warm start.
+    member_count: int
+    is_masked: bool  # False if one replica held both shares of the updates.
+    sum_noise: float | None
+    margin: str  # A sentence, as in `JobReport`.
+    # The job's own decision, which an operator can override. The AUCs are of the same rows.
+    promotion: str
+    baseline_version: int | None = None
+    baseline_auc: float | None = None
+    auc_difference: Estimate | None = None
 
 
 class StoredModel(msgspec.Struct, frozen=True):
@@ -16,6 +37,7 @@ class StoredModel(msgspec.Struct, frozen=True):
     weights: bytes
     metrics: Metrics
     ensemble: bytes = b""  # The encoded rules. Empty if the network alone gives the score.
+    lineage: Lineage | None = None
 
 
 def create_member_spec(spec: FeatureSpec) -> FeatureSpec:

@@ -126,7 +126,7 @@ def test_rows_of_one_id_count_once_and_as_fraud(scored, seed):
 def test_both_models_are_scored_on_one_version_of_the_table(scored, tmp_path, monkeypatch, name):
     write_table(tmp_path / "0.parquet", TABLE)
     write_table(tmp_path / ".next", set_column(TABLE, "x0", TABLE["x1"]))
-    score_rows = evaluation_module._score_rows
+    score_rows = evaluation_module.score_rows
 
     def score_and_export(*arguments):
         rows = score_rows(*arguments)
@@ -134,7 +134,7 @@ def test_both_models_are_scored_on_one_version_of_the_table(scored, tmp_path, mo
             (tmp_path / ".next").replace(tmp_path / name)
         return rows
 
-    monkeypatch.setattr(evaluation_module, "_score_rows", score_and_export)
+    monkeypatch.setattr(evaluation_module, "score_rows", score_and_export)
     if name == "0.parquet":
         with pytest.raises(FedaucError, match=r"0\.parquet"):
             compare_models(scored[0], scored[0], tmp_path)

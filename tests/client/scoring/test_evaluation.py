@@ -11,7 +11,7 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.api import JobSpec, TrainedModel, compare_models, evaluate_model, load_model, save_model
 from fedauc.cli.evaluate import show_comparison, show_evaluation
 from fedauc.client.jobs.submission import read_job_holdout
-from fedauc.client.scoring.evaluation import UNCHANGED_DAYS_NOTE, UNCHANGED_VALUES_NOTE
+from fedauc.client.scoring.scored_rows import UNCHANGED_DAYS_NOTE, UNCHANGED_VALUES_NOTE
 from testing.card_tables import ID_COLUMN
 from testing.split_tables import (
     NUMBER_COLUMNS,

@@ -9,12 +9,14 @@ import onnx
 from onnx import TensorProto, helper
 
 from fedauc.algorithms.calibration import Calibration
-from fedauc.client.model_file import TrainedModel, write_model_file
+from fedauc.client.model_file import ModelFileError, TrainedModel, write_model_file
 from fedauc.client.onnx.flags import add_flag_check
 from fedauc.client.onnx.graph import IR_VERSION, GraphBuilder
 from fedauc.client.onnx.inputs import add_encoded_inputs
 from fedauc.client.onnx.network import add_network
 from fedauc.client.onnx.rules import add_ensemble
+from fedauc.client.scoring.expected_loss import ExpectedLoss
+from fedauc.data.features.spec import normalize_column_name
 
 
 def export_onnx(
@@ -24,26 +26,48 @@ def export_onnx(
     *,
     false_positive_rate: float | None = None,
     fraud_rate: float | None = None,
+    amount_column: str | None = None,
     standard_operators: bool = False,
 ) -> None:
     """`false_positive_rate` adds the output `alert`, and `fraud_rate` adds `probability`.
+
+    `amount_column` adds `expected_loss`, on which `alert` then depends.
 
     With `standard_operators`, the graph needs no operator of ONNX Runtime. The model must then list
     every text that has a weight.
     """
     builder = GraphBuilder()
     inputs = add_encoded_inputs(builder, model.feature_spec, standard_operators)
-    scores = add_network(builder, model, inputs, allowed_modules)
+    shared, shared_inputs = model.get_shared_model(), inputs
+    if model.adaptation:
+        bounds = map(builder.add_integers, ([0], [shared.feature_spec.input_width], [1]))
+        shared_inputs = builder.add_node("Slice", inputs, *bounds)
+    scores = add_network(builder, shared, shared_inputs, allowed_modules)
     if ensemble := model.decode_rules():
         scores = add_ensemble(builder, ensemble, inputs, scores)
-    scores = add_flag_check(builder, model.feature_spec, scores)
+    if model.adaptation and model.adaptation.trees:
+        from fedauc.client.onnx.local_trees import add_local_trees
+
+        scores = add_local_trees(
+            builder, model.adaptation.trees, model.feature_spec, inputs, scores
+        )
+    scores = ranks = add_flag_check(builder, model.feature_spec, scores)
     values = {"score": (scores, TensorProto.FLOAT)}
     properties: dict[str, object] = {}
     if model.metrics and model.metrics.calibration:
         properties.update(thresholds=model.metrics.thresholds, calibration=model.get_calibration())
+    loss = ExpectedLoss(model, fraud_rate) if amount_column else None
+    if loss and amount_column:
+        probabilities = _add_probabilities(
+            builder, scores, model.get_calibration(), loss.fraud_rate
+        )
+        ranks = builder.add_node("Mul", probabilities, _add_amounts(builder, amount_column))
+        values["expected_loss"] = ranks, TensorProto.FLOAT
+        properties.update(loss_thresholds=loss.thresholds, fraud_rate=float(loss.fraud_rate))
     if false_positive_rate is not None:
-        threshold = builder.add_constant(model.get_threshold(false_positive_rate), np.float32)
-        values["alert"] = builder.add_node("Greater", scores, threshold), TensorProto.BOOL
+        score = (loss or model).get_threshold(false_positive_rate)
+        alerts = builder.add_node("Greater", ranks, builder.add_constant(score, np.float32))
+        values["alert"] = alerts, TensorProto.BOOL
         properties["false_positive_rate"] = float(false_positive_rate)
     if fraud_rate is not None:
         probabilities = _add_probabilities(builder, scores, model.get_calibration(), fraud_rate)
@@ -52,7 +76,7 @@ def export_onnx(
 
     outputs, flat_shape = [], builder.add_constant([-1], np.int64)
     for name, (value, element_type) in values.items():
-        while name in model.feature_spec.column_names:
+        while any(item.name == name for item in builder.inputs):
             name += "_"
         builder.nodes.append(helper.make_node("Reshape", [value, flat_shape], [name]))
         outputs.append(helper.make_tensor_value_info(name, element_type, ["row_count"]))
@@ -67,6 +91,20 @@ def export_onnx(
     helper.set_model_props(exported, {"job_name": model.job_name, **texts})
     onnx.checker.check_model(exported)
     write_model_file(path, exported.SerializeToString())
+
+
+def _add_amounts(builder: GraphBuilder, column: str) -> str:
+    """Return [row_count, 1], with 0 for a missing or negative amount."""
+    inputs = {normalize_column_name(item.name): item for item in builder.inputs}
+    if not (known := inputs.get(normalize_column_name(column))):
+        builder.add_input(column, TensorProto.FLOAT)
+    elif known.type.tensor_type.elem_type != TensorProto.FLOAT:
+        raise ModelFileError(f"--amount-column {column!r} is a text column of the model")
+    amounts = builder.add_node(
+        "Unsqueeze", known.name if known else column, builder.add_integers([1])
+    )
+    zero = builder.add_constant(0, np.float32)
+    return builder.add_node("Where", builder.add_node("Greater", amounts, zero), amounts, zero)
 
 
 def _add_probabilities(

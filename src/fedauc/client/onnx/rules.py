@@ -8,7 +8,7 @@ vectors, on which `GatherElements` is three times faster than `Gather`. See
 journal/decisions/rules-in-onnx.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -16,16 +16,14 @@ from onnx import TensorProto
 
 from fedauc.client.onnx.graph import GraphBuilder
 from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
-from fedauc.trees.columns import MISSING_BIN, NO_INPUT, CategoryColumn, NumericColumn
+from fedauc.trees.columns import MISSING_BIN, NO_INPUT, CategoryColumn, Column, NumericColumn
 from fedauc.trees.ensemble import Ensemble
 from fedauc.trees.nodes import Nodes, unpack_masks
 
 
 def add_ensemble(builder: GraphBuilder, ensemble: Ensemble, inputs: str, scores: str) -> str:
     """`scores` are the network's. Return the float32 scores of the whole model."""
-    apply, add_integers = builder.apply_operator, builder.add_integers
-    scores = builder.add_cast(apply("Reshape", scores, add_integers([-1])), TensorProto.DOUBLE)
-    scores = apply("Mul", scores, builder.add_constant(ensemble.network_weight))
+    apply, scores = builder.apply_operator, scale_scores(builder, scores, ensemble.network_weight)
     has_conditions = ensemble.nodes.get_depths() > 0
     intercept = ensemble.values[~has_conditions].sum(dtype=np.float64)
     scores = apply("Add", scores, builder.add_constant(intercept))
@@ -34,21 +32,36 @@ def add_ensemble(builder: GraphBuilder, ensemble: Ensemble, inputs: str, scores:
     order = np.argsort(-ensemble.nodes.get_depths(), kind="stable")[: has_conditions.sum()]
     nodes = ensemble.nodes.select_nodes(order)
 
-    def add_row_sum(row: str) -> list[str]:
-        matches = _add_matches(builder, nodes, *_add_bins(builder, ensemble, nodes, row))
-        values = builder.add_constant(ensemble.values[order])
-        return [apply("MatMul", builder.add_cast(matches, TensorProto.DOUBLE), values)]
+    def add_row_sum(bins: str, indexes: list[int]) -> str:
+        matches = builder.add_cast(_add_matches(builder, nodes, bins, indexes), TensorProto.DOUBLE)
+        return apply("MatMul", matches, builder.add_constant(ensemble.values[order]))
 
-    rows = apply("Pad", inputs, add_integers([0, 0, 0, 1]))  # `NO_INPUT` selects this last 0.
-    sums = builder.map_rows(add_row_sum, rows)
-    return builder.add_cast(apply("Add", scores, sums))
-
-
-def _add_bins(
-    builder: GraphBuilder, ensemble: Ensemble, nodes: Nodes, row: str
-) -> tuple[str, list[int]]:
-    """Return the int32 bins of the columns that `nodes` test, and those columns' indexes."""
     columns = {index: ensemble.columns[index] for index in np.unique(nodes.columns).tolist()}
+    return add_row_sums(builder, columns, add_row_sum, inputs, scores)
+
+
+def scale_scores(builder: GraphBuilder, scores: str, weight: float) -> str:
+    """Return a float64 vector."""
+    scores = builder.add_node("Reshape", scores, builder.add_integers([-1]))
+    scores = builder.add_cast(scores, TensorProto.DOUBLE)
+    return builder.add_node("Mul", scores, builder.add_constant(weight))
+
+
+def add_row_sums(
+    builder: GraphBuilder,
+    columns: dict[int, Column],
+    add_row_sum: Callable[[str, list[int]], str],
+    inputs: str,
+    scores: str,
+) -> str:
+    """`add_row_sum` takes one row's result of `_add_bins`. Return the float32 total scores."""
+    rows = builder.add_node("Pad", inputs, builder.add_integers([0, 0, 0, 1]))  # For `NO_INPUT`.
+    sums = builder.map_rows(lambda row: [add_row_sum(*_add_bins(builder, columns, row))], rows)
+    return builder.add_cast(builder.add_node("Add", scores, sums))
+
+
+def _add_bins(builder: GraphBuilder, columns: dict[int, Column], row: str) -> tuple[str, list[int]]:
+    """Return the int32 bins, with the numeric columns first, and their keys in `columns`."""
     numeric = {index: item for index, item in columns.items() if isinstance(item, NumericColumn)}
     others = {index: item for index, item in columns.items() if isinstance(item, CategoryColumn)}
     parts = []

@@ -47,8 +47,8 @@ class EvaluatedColumns:
             self._segments.append(self._read_segments(batch, column))
         if column := self.weight_column:
             weights = _read_numbers(batch, column)
-            weights[np.isnan(weights) | ~labels] = 0
-            is_valid = np.isfinite(weights) & (weights >= 0)
+            weights = np.where(labels & (weights < 0), weights, np.fmax(weights, 0))
+            is_valid = ~labels | (np.isfinite(weights) & (weights >= 0))
             _require_rows(batch, column, is_valid, "a fraud row's weight must be finite and >= 0")
             self._weights.append(weights)
         if column := self.score_column:
@@ -65,7 +65,7 @@ class EvaluatedColumns:
             self._scores = [np.concatenate(self._scores)[rows]]
 
     def get_weights(self) -> Numbers | None:
-        """A legitimate row, and a row without a value, has the weight 0."""
+        """A missing weight is 0, as is a legitimate row's negative one."""
         return np.concatenate(self._weights) if self.weight_column else None
 
     def get_scores(self) -> Numbers:

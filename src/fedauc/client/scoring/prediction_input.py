@@ -15,6 +15,7 @@ from fedauc.data.batches.selection import select_features
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import FeatureSpec, normalize_column_name
+from fedauc.data.splitting.row_hashes import exclude_columns
 from fedauc.data.storage.sources import describe_skipped_files
 from fedauc.data.tables.reading import Dataset, MemoryTable, Table
 
@@ -57,6 +58,11 @@ class PredictionInput:
         optional = set(optional_columns).intersection(present).difference(spec.column_names)
         self._selection = replace(selection, optional_columns=optional.union(spec.optional_columns))
         self.column_names, self._feature_columns = self._selection.columns, set(spec.column_names)
+
+    def require_columns(self, names: Sequence[str]) -> None:
+        """Raise unless the table has these of `other_columns`."""
+        if missing := exclude_columns(names, self.column_names):
+            raise DataError("the table lacks this column", self.path, column=missing[0])
 
     def has_fewer_rows(self, row_count: int) -> bool:
         """Return False if that is unknown until the rows are read."""

@@ -22,6 +22,7 @@ from fedauc.data.encoding.flag_check import FlagCheck, list_flag_columns
 from fedauc.data.encoding.inputs import Encoder
 from fedauc.data.encoding.sampling import RowSampler
 from fedauc.data.features.column_statistics import MIN_ROW_COUNT, find_shifts
+from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.fitting.compatibility import complete_statistics
 from fedauc.data.fitting.profiling import PROFILE_ROW_COUNT, profile_sample
 from fedauc.data.read_ahead import Result
@@ -30,6 +31,12 @@ logger = logging.getLogger(__name__)
 
 MAX_THREAD_COUNT = 2  # More threads wait for the GIL longer than they compute.
 MAX_PROCESS_COUNT = 8  # The parent cannot read and send batches for more.
+
+
+def list_input_ranges(spec: FeatureSpec) -> list[slice]:
+    """Return each feature's inputs."""
+    offsets = accumulate((feature.width for feature in spec.features), initial=0)
+    return list(starmap(slice, pairwise(offsets)))
 
 
 class Scorer:
@@ -45,25 +52,48 @@ class Scorer:
         self._weights: Any = model.get_weights().astype(np.float64)
         self._compute_network_scores = self._network.bind_weights(self._weights)
         self._ensemble = model.decode_rules()
+        self._shared_spec, self._local_scorer = model.get_shared_model().feature_spec, None
+        self._shared_width = self._shared_spec.input_width
+        if model.adaptation and model.adaptation.trees:
+            from fedauc.client.scoring.local_trees import LocalScorer
+
+            self._local_scorer = LocalScorer(model.adaptation.trees, self.spec)
 
     def compute_scores(self, inputs: FloatArray) -> FloatArray:
-        inputs = inputs if self._is_built_in else np.ascontiguousarray(inputs)
-        scores = self._compute_network_scores(inputs)
-        return self._ensemble.compute_scores(inputs, scores) if self._ensemble else scores
+        rows = inputs[:, : self._shared_width]
+        rows = rows if self._is_built_in else np.ascontiguousarray(rows)
+        scores = self._compute_network_scores(rows)
+        scores = self._ensemble.compute_scores(rows, scores) if self._ensemble else scores
+        return self._local_scorer.compute_scores(inputs, scores) if self._local_scorer else scores
 
     def score_batch(self, batch: Batch) -> FloatArray:
         return self.compute_scores(self.encoder.encode_batch(batch))
 
     def create_effects(self, typical_inputs: FloatArray) -> Callable[[FloatArray], FloatArray]:
         """Return a function from inputs to how far each feature's typical value lowers a score."""
-        offsets = accumulate((feature.width for feature in self.spec.features), initial=0)
-        columns = list(starmap(slice, pairwise(offsets)))
+        compute_shared_effects = self._create_shared_effects(typical_inputs[: self._shared_width])
+        if not (local_scorer := self._local_scorer):
+            return compute_shared_effects
+
+        def compute_effects(inputs: FloatArray) -> FloatArray:
+            effects = np.zeros((len(inputs), len(self.spec.features)), np.float32)
+            shared = compute_shared_effects(inputs[:, : self._shared_width])
+            effects[:, : shared.shape[1]] = local_scorer.shared_weight * shared
+            local_scorer.add_effects(inputs, typical_inputs, effects)
+            return effects
+
+        return compute_effects
+
+    def _create_shared_effects(
+        self, typical_inputs: FloatArray
+    ) -> Callable[[FloatArray], FloatArray]:
+        columns = list_input_ranges(self._shared_spec)
         network = ColumnEffects(self._network, self._weights, typical_inputs, columns)
         if not (ensemble := self._ensemble):
             return lambda inputs: network.compute_effects(inputs).T
         from fedauc.client.scoring.rule_effects import RuleEffects
 
-        rules = RuleEffects(ensemble, self.spec, typical_inputs)
+        rules = RuleEffects(ensemble, self._shared_spec, typical_inputs)
 
         def compute_effects(inputs: FloatArray) -> FloatArray:
             effects = ensemble.network_weight * network.compute_effects(inputs).T

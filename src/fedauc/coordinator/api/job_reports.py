@@ -7,7 +7,6 @@ from functools import lru_cache
 import msgspec
 
 from fedauc.coordinator.api.boosting_outcome import BoostingTracker
-from fedauc.coordinator.api.job_margin import describe_margin
 from fedauc.evaluation.result import MemberCounts
 from fedauc.protocol.data_report import MAX_FINDING_COUNT
 from fedauc.protocol.job_report import JobReport, MemberOutcome
@@ -15,6 +14,7 @@ from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES, Job
 from fedauc.protocol.pages import shorten_text
 from fedauc.rounds.policy.member_outcomes import MemberOutcomes
 from fedauc.rounds.replica.coordinator import Coordinator
+from fedauc.rounds.state.job_margin import describe_margin
 from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import (
     EvaluationCommitted,

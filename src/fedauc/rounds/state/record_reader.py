@@ -15,9 +15,10 @@ from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.features.split import resolve_reference_fraction
 from fedauc.evaluation.result import EvaluationResult
 from fedauc.pki.identity import DEFAULT_MODEL
-from fedauc.protocol.operator_messages import Job, MemberFinding, VersionSummary
-from fedauc.protocol.stored_model import StoredModel
+from fedauc.protocol.operator_messages import Job, MemberFinding, Promotion, VersionSummary
+from fedauc.protocol.stored_model import Lineage, StoredModel
 from fedauc.replication.contract.interface import ReplicatedLog
+from fedauc.rounds.state.job_margin import describe_margin
 from fedauc.rounds.state.model_state import ModelState
 from fedauc.rounds.state.records import (
     FIRST_NATIVE_FORMAT_VERSION,
@@ -171,7 +172,7 @@ class RecordReader:
         return increments
 
     def read_model(self, version: int) -> StoredModel:
-        record, _ = self.read_version(version)
+        record, digest = self.read_version(version)
         summary = self.get_job(record.job_id)
         job = self.read_description(summary)
         weights, ensemble = record.snapshot.weights, b""
@@ -187,6 +188,7 @@ class RecordReader:
             weights,
             record.metrics,
             ensemble,
+            _create_lineage(summary, job, record, digest),
         )
 
     def summarize_version(self, record: VersionRecord, digest: bytes) -> VersionSummary:
@@ -242,6 +244,34 @@ class CopiedRecordReader(RecordReader):
 
     def read_version(self, version: int) -> tuple[VersionRecord, bytes]:
         return self._versions[version]
+
+
+def _create_lineage(
+    summary: Job, job: JobDescription, record: VersionRecord, digest: bytes
+) -> Lineage:
+    promotion = summary.promotion if record.snapshot.is_final else None
+    promotion = promotion or Promotion(False, "its job made no decision on this version")
+    validation = record.snapshot.validation
+    return Lineage(
+        model_name=summary.model_name,
+        job_id=summary.job_id,
+        digest=digest.hex(),
+        created_at=record.created_at,
+        software_version=job.software_version,
+        parent_version=summary.parent_version,
+        member_count=record.member_count,
+        is_masked=bool(record.masking and record.masking.helper != record.leader),
+        sum_noise=job.settings.get("sum_noise"),
+        margin=describe_margin(
+            job,
+            validation.reference_positive_count if validation else 0,
+            isinstance(record, VersionCommitted) and record.snapshot.has_uncovered_majority,
+        ),
+        promotion=f"{promotion.outcome}: {promotion.reason}",
+        baseline_version=promotion.baseline_version,
+        baseline_auc=promotion.baseline_auc,
+        auc_difference=promotion.auc_difference,
+    )
 
 
 def _restore_split(job: JobDescription, has_member_rows: bool) -> FeatureSpec:
