@@ -24,7 +24,7 @@ from fedauc.data.partitions.loading import load_member_rows
 from fedauc.data.splitting.row_hashes import mix_bits
 from fedauc.training.contract.broadcast import is_boosting_broadcast
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from testing.in_process import load_consortium, run_rounds
 
 DONOR_ROW_COUNT = 256

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.metrics import Metrics, compute_metrics
-from fedauc.evaluation.counts import CountUpdate, ScoredRows
+from fedauc.evaluation.counts import ScoredRows
 from fedauc.evaluation.layout import CountVectors, Layout
 from fedauc.evaluation.validity import (
     CountScreening,
@@ -17,6 +17,7 @@ from fedauc.evaluation.validity import (
     screen_counts,
 )
 from fedauc.masking.summaries import Summaries
+from fedauc.training.member.evaluation import CountUpdate
 
 METRICS = compute_metrics(*np.random.default_rng(0).normal([[2], [0]], size=(2, 5000)).astype("f4"))
 

@@ -11,7 +11,7 @@ from fedauc.data.features.spec import FeatureSpec
 from fedauc.simulation.attacks.coalition import Coalition, HostileSpec
 from fedauc.simulation.attacks.knowledge import HonestSample
 from fedauc.training.contract.interface import LocalTrainer, MemberPlan
-from fedauc.training.member.local import DEFAULT_MIN_CLASS_ROWS, create_local_trainer
+from fedauc.training.local import DEFAULT_MIN_CLASS_ROWS, create_local_trainer
 from testing.in_process import Consortium, TrainerFactory
 
 

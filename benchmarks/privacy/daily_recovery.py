@@ -33,7 +33,7 @@ from fedauc.data.synthetic.days import write_days
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 from fedauc.training.contract.broadcast import decode_broadcast
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from testing.in_process import load_consortium, run_rounds
 
 DAY_COUNT = 30

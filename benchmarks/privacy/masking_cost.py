@@ -33,9 +33,9 @@ def sum_exactly(epoch, trainer, version, snapshot, updates, generator, has_scree
         np.array([list(map(len, view.score_codes)) for view in views]),
         np.concatenate([codes for view in views for codes in view.score_codes]),
     )
-    problem = trainer.create_problem()
-    prepared = trainer.prepare_round(problem, generator)
-    planned = trainer.plan_sum(prepared, summaries, member_indexes, True, generator)
+    trainer.start_round()
+    prepared = trainer.prepare_round(generator)
+    planned = trainer.plan_sum(summaries, member_indexes, True, generator)
     vectors, request = prepared.vectors, planned.screening_request
     gradients = np.stack([view.gradients for view in views], axis=1)
     products = gradients @ vectors.get_matrix().astype(np.float32).T / vectors.scales
@@ -44,7 +44,8 @@ def sum_exactly(epoch, trainer, version, snapshot, updates, generator, has_scree
     coefficients = (weights / weights.sum(axis=0)).astype(np.float32)
     sums = (coefficients.T[:, None] @ gradients)[:, 0]
     opened = OpenedSum(Aggregate(sums, coefficients, (1.0, 1.0)), summaries, reply)
-    step = trainer.apply_step(planned, trainer.prepare_step(problem), opened)
+    trainer.prepare_step()
+    step = trainer.apply_step(opened)
     return SimpleNamespace(step=step, plan=planned.plan)
 
 

@@ -15,7 +15,7 @@ from fedauc.algorithms.scores import GRID, GRID_POINTS_PER_UNIT
 from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
 from fedauc.training.contract.broadcast import decode_broadcast
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import MAX_REPEAT_COUNTS
+from fedauc.training.member.network import MAX_REPEAT_COUNTS
 from fedauc.training.member.shared_scores import SCORE_NOISE_DEVIATION
 
 SAMPLED_ROUND_COUNT = 24  # Per step.

@@ -17,12 +17,13 @@ from sklearn.metrics import roc_auc_score
 from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.api import load_model, predict_table
 from fedauc.data.partitions.loading import list_member_files
-from fedauc.evaluation.counts import CountUpdate, ScoredRows, count_rows
+from fedauc.evaluation.counts import ScoredRows
 from fedauc.evaluation.figures import compute_figures, describe_excess
 from fedauc.evaluation.influence import HOSTILE_SHARE
 from fedauc.evaluation.layout import EvaluationSettings, Layout, create_layout
 from fedauc.evaluation.result import MemberCounts
 from fedauc.simulation.ceilings import compute_row_ceilings
+from fedauc.training.member.evaluation import CountUpdate, count_rows
 from testing.count_sums import create_rows, get_counts, sum_counts
 
 SEEDS = range(2101, 2106)

@@ -23,7 +23,7 @@ from fedauc.algorithms.scores import compute_histograms, dequantize_scores
 from fedauc.training.contract.broadcast import decode_broadcast
 from fedauc.training.contract.interface import LocalTrainer, MemberPlan
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from testing.in_process import Consortium, load_consortium, run_rounds
 
 

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from testing.in_process import load_consortium, run_rounds
 
 

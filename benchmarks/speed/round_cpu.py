@@ -17,14 +17,13 @@ import numpy as np
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.holdout.evaluator import HoldoutEvaluator
 from fedauc.training.leader import trainer
-from fedauc.training.member.local import MemberTrainer
+from fedauc.training.local import MemberTrainer
 from testing.in_process import load_consortium, run_rounds
 
 FUNCTION_NAMES = {
     MemberTrainer: "compute_update",
     trainer: "run_reference_task",
-    trainer.RoundTrainer: "create_problem prepare_round prepare_step plan_sum apply_step "
-    "create_snapshot",
+    trainer.RoundTrainer: "start_round prepare_round prepare_step plan_sum apply_step finish_round",
     HoldoutEvaluator: "score_holdout",
 }
 

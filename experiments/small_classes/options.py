@@ -8,7 +8,7 @@ import numpy as np
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.simulation.attacks.unmasked_payload import decode_update, encode_update
 from fedauc.training.contract.broadcast import decode_broadcast
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 
 
 def find_small_classes(rows, min_class_rows):

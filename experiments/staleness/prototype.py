@@ -32,7 +32,7 @@ from fedauc.algorithms.scores import interpolate_table, quantize_scores
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.holdout.parts import select_probe_rows
 from fedauc.training.leader.score_tables import ScoreTables
-from fedauc.training.member.local import _get_dropout
+from fedauc.training.member.network import _get_dropout
 from testing.in_process import load_consortium
 
 BATCH_ROWS = 20_000, 32_000  # Half the default count of legitimate rows, for speed.

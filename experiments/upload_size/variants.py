@@ -22,7 +22,7 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.simulation.attacks.unmasked_payload import decode_update, encode_update
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import MemberTrainer
+from fedauc.training.local import MemberTrainer
 from testing.in_process import load_consortium, run_rounds
 
 

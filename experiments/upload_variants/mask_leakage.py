@@ -21,7 +21,7 @@ from scipy.signal import fftconvolve
 from fedauc.masking.codec import UpdateCodec
 from fedauc.masking.streams import MASK_BITS, MAX_NOISE, NOISE_TERM_COUNT
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from testing.in_process import load_consortium, run_rounds
 
 BATCH_RANGES = [(1, 1), (2, 31), (32, 255), (256, 4096)]

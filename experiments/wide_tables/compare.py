@@ -35,7 +35,7 @@ from fedauc.training.contract.interface import LocalTrainer, MemberPlan, Trainin
 from fedauc.training.contract.settings import DEFAULT_ROUND_LIMIT, TrainingSettings
 from fedauc.training.leader.reference import decode_coordinator_rows
 from fedauc.training.leader.trainer import RoundTrainer
-from fedauc.training.member.local import DEFAULT_MIN_CLASS_ROWS, create_local_trainer
+from fedauc.training.local import DEFAULT_MIN_CLASS_ROWS, create_local_trainer
 from fedauc.training.open_round import OpenRound
 from testing.hostile_members import LoadedHonestSample
 from testing.in_process import Consortium, load_consortium, run_rounds
@@ -147,7 +147,7 @@ def run_job(
     aucs, parameter_counts, rejected_count = [], [model.parameter_count], 0
     with (
         patch("fedauc.training.engine.create_model", return_value=model),
-        patch("fedauc.training.member.local.create_model", return_value=model),
+        patch("fedauc.training.member.network.create_model", return_value=model),
         patch("fedauc.simulation.attacks.coalition.create_model", return_value=model),
         patch("fedauc.training.engine.RoundTrainer", create_round_trainer),
         # The selected version can have other terms than the last, so its AUC is looked up instead.

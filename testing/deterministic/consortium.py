@@ -20,7 +20,7 @@ from fedauc.training.contract.payload import LocalUpdate
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.holdout.chunks import Part, encode_holdout_chunks
 from fedauc.training.holdout.parts import select_probe_rows
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from testing.deterministic.tracing_engine import TracingEngine, create_update
 
 _INPUT_WIDTH = 3

@@ -7,7 +7,6 @@ from functools import partial
 import msgspec
 import numpy as np
 
-from fedauc.evaluation.counts import count_rows
 from fedauc.evaluation.figures import compute_figures
 from fedauc.evaluation.holders import ABSENCE_BIN
 from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask, Layout
@@ -18,6 +17,7 @@ from fedauc.rounds.leader.evaluation_submission import create_evaluation_record
 from fedauc.rounds.policy.quorum import CLASS_NAMES
 from fedauc.rounds.state.records import EvaluationCommitted, decode_record
 from fedauc.training.contract.payload import LocalUpdate
+from fedauc.training.member.evaluation import count_rows
 from testing.count_sums import create_rows, get_counts
 from testing.deterministic.cluster import Cluster
 from testing.deterministic.coordinator_host import CoordinatorHost

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from types import SimpleNamespace
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -21,6 +22,8 @@ from fedauc.screening.interface import LevelRatios
 from fedauc.training.contract.increments import Increments
 from fedauc.training.contract.interface import MemberPlan, OpenedSum, Snapshot, TrainingPlan
 from fedauc.training.contract.payload import LocalUpdate
+from fedauc.training.contract.request import read_envelope
+from fedauc.training.engine import TrainingEngine
 from testing.deterministic.scheduler import ViolationError
 
 _PARAMETER_COUNT = 16
@@ -63,7 +66,7 @@ class _Trainer:
         self._plan = plan
         self._version = version
         self._weights = weights
-        self._aggregate = self._coefficients = b""
+        self._aggregate = self._coefficients = self._problem = self._solver = b""
 
     def create_reference_tasks(self, max_task_count: int) -> list[bytes]:
         return [self._weights] * max_task_count
@@ -71,17 +74,14 @@ class _Trainer:
     def create_candidate_request(self, worker_count: int) -> bytes:
         return self._weights
 
-    def create_problem(self, candidate_results: Sequence[bytes] = ()) -> Any:
-        return self._weights
+    def start_round(self, candidate_results: Sequence[bytes] = ()) -> None:
+        self._problem = self._weights
 
-    def prepare_step(self, problem: object) -> Any:
-        return problem
+    def prepare_step(self) -> None:
+        self._solver = self._problem
 
     def prepare_round(
-        self,
-        problem: object,
-        generator: np.random.Generator,
-        reference_results: Sequence[bytes] = (),
+        self, generator: np.random.Generator, reference_results: Sequence[bytes] = ()
     ) -> Any:
         if set(reference_results) != {self._weights}:
             raise ViolationError(f"version {self._version} got another version's reference")
@@ -91,7 +91,6 @@ class _Trainer:
 
     def plan_sum(
         self,
-        prepared: object,
         summaries: Summaries,
         key_indexes: NDArray[np.int64],
         has_screener: bool,
@@ -108,12 +107,15 @@ class _Trainer:
             generator,
             self._plan.settings.min_sum_rows,
         )
-        return SimpleNamespace(plan=plan, screening_request=self._weights)
+        return SimpleNamespace(plan=plan, screening_request=self._encode_screening_request())
 
-    def apply_step(self, planned: object, solver: object, opened: OpenedSum) -> Any:
-        if solver != self._weights:
+    def _encode_screening_request(self) -> bytes:
+        return msgspec.msgpack.encode({"kind": "tracing", "weights": self._weights})
+
+    def apply_step(self, opened: OpenedSum) -> Any:
+        if self._solver != self._weights:
             raise ViolationError(f"version {self._version} got another version's solver")
-        if opened.screening_reply != self._weights:
+        if opened.screening_reply != self._encode_screening_request():
             raise ViolationError(f"the screener did not answer version {self._version}'s request")
         self._version += 1
         self._aggregate = opened.aggregate.gradients.tobytes()
@@ -122,7 +124,10 @@ class _Trainer:
         self._weights = hashlib.sha256(self._weights + self._aggregate).hexdigest().encode()
         return SimpleNamespace(weights=self._weights, increments=())
 
-    def create_snapshot(self, step: object = None) -> Snapshot:
+    def finish_round(self) -> tuple[Snapshot, "_Trainer"]:
+        return self.create_snapshot(), self
+
+    def create_snapshot(self) -> Snapshot:
         start_version = self._plan.start_version
         versions = list(range(start_version + 1, self._version + 1))[-_POOL_VERSION_COUNT:]
         return Snapshot(
@@ -169,7 +174,9 @@ class TracingEngine:
         products: NDArray[np.float64],
         compute_level_ratios: LevelRatios | None = None,
     ) -> tuple[NDArray[np.float64], bytes]:
-        return np.ones(len(products)), request
+        if read_envelope(request).kind == "tracing":
+            return np.ones(len(products)), request
+        return TrainingEngine().screen_products(request, products, compute_level_ratios)
 
     def create_evaluator(self, plan: TrainingPlan, chunks: Sequence[bytes]) -> _Evaluator:
         return _Evaluator()

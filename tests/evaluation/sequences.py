@@ -5,13 +5,14 @@ import numpy as np
 
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.data.features.spec import CategoricalFeature, FeatureSpec
-from fedauc.evaluation.counts import ScoredRows, count_rows
+from fedauc.evaluation.counts import ScoredRows
 from fedauc.evaluation.disclosure import OpeningHistory, select_opened_counts
 from fedauc.evaluation.figures import add_weighted_recalls, compute_figures
 from fedauc.evaluation.layout import EvaluationSettings, create_layout
 from fedauc.evaluation.refinement import refine_layout
 from fedauc.evaluation.result import EvaluationResult, MemberCounts
 from fedauc.evaluation.sketches import screen_histograms
+from fedauc.training.member.evaluation import count_rows
 from testing.count_sums import METRICS, create_rows, get_counts
 
 MIN_ROWS, VALUES = 32, ("a", "b", "c", "d")

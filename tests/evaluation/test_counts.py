@@ -3,13 +3,14 @@ import pytest
 from sklearn.metrics import recall_score, roc_auc_score
 
 from fedauc.algorithms.metrics import compute_metrics
-from fedauc.evaluation.counts import ScoredRows, count_row_parts, count_rows
+from fedauc.evaluation.counts import ScoredRows
 from fedauc.evaluation.disclosure import select_opened_counts
 from fedauc.evaluation.figures import add_weighted_recalls, compute_figures, describe_excess
 from fedauc.evaluation.layout import EvaluationSettings, create_layout
 from fedauc.evaluation.result import MemberCounts
 from fedauc.evaluation.validity import MAX_TOTAL_ROWS, complete_ceilings, create_vectors
 from fedauc.masking.streams import MAX_NOISE
+from fedauc.training.member.evaluation import count_row_parts, count_rows
 from testing.count_sums import METRICS, create_rows, get_counts, sum_counts
 
 SEGMENTS = "a", "b", "c", "d"

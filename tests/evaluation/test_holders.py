@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from fedauc.evaluation.counts import count_rows
 from fedauc.evaluation.disclosure import select_opened_counts
 from fedauc.evaluation.holders import add_absence_bin, find_shared_parts, take_absences
 from fedauc.evaluation.refinement import refine_layout
 from fedauc.evaluation.sketches import screen_histograms
+from fedauc.training.member.evaluation import count_rows
 from testing.count_sums import create_rows, get_counts, sum_counts
 from tests.evaluation.sequences import MIN_ROWS, create_first_layout
 

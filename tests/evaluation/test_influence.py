@@ -5,10 +5,10 @@ import pytest
 from msgspec.structs import replace
 from sklearn.metrics import roc_auc_score
 
-from fedauc.evaluation.counts import count_rows
 from fedauc.evaluation.figures import compute_figures, describe_influence, summarize_result
 from fedauc.evaluation.influence import REPORTED_CHANGE_STEP
 from fedauc.evaluation.layout import EvaluationSettings, create_layout
+from fedauc.training.member.evaluation import count_rows
 from testing.count_sums import METRICS, create_rows, sum_counts
 from tests.evaluation.sequences import create_fraud_rows, evaluate_rows
 

@@ -5,13 +5,13 @@ import numpy as np
 import pytest
 from sklearn.metrics import roc_auc_score
 
-from fedauc.evaluation.counts import count_rows
 from fedauc.evaluation.figures import compute_figures
 from fedauc.evaluation.layout import MAX_SEGMENT_COUNT
 from fedauc.evaluation.refinement import MAX_AUC_ERROR, MAX_CELL_COUNT, refine_layout
 from fedauc.evaluation.validity import create_vectors
 from fedauc.protocol.member_messages import MAX_UPDATE_BYTES
 from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES
+from fedauc.training.member.evaluation import count_rows
 from testing.count_sums import METRICS, create_rows, get_counts
 from tests.evaluation.sequences import count_until_refined, create_first_layout, draw_clustered_rows
 

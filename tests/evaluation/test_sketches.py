@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from fedauc.evaluation.counts import count_rows
 from fedauc.evaluation.layout import MAX_SEGMENT_COUNT
 from fedauc.evaluation.sketches import screen_histograms
+from fedauc.training.member.evaluation import count_rows
 from testing.count_sums import create_rows, get_counts
 from tests.evaluation.sequences import (
     MIN_ROWS,

@@ -21,7 +21,7 @@ def list_jobs_after_erasure(release, directory):
         return not isinstance(status, str) and status.erasure.erased_index >= last_index
 
     root = extract_fixture(release, directory)
-    with run_fixture(root, cancels_job=True) as cluster:
+    with run_fixture(root) as cluster:
         last_index = cluster.erase_tables(datetime(2999, 1, 1)).last_index
         wait_until(lambda: all(map(is_erased, cluster.get_replica_statuses())))
     log = open_log_read_only(root / "deployment/replicas/0/log")

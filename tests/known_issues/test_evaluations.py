@@ -8,11 +8,11 @@ import pyarrow as pa
 import pytest
 from sklearn.metrics import roc_auc_score
 
-from fedauc.evaluation.counts import count_rows
 from fedauc.evaluation.differences import find_isolation
 from fedauc.evaluation.figures import compute_figures
 from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask, create_layout
 from fedauc.member.trained_rows import UnknownRowsError
+from fedauc.training.member.evaluation import count_rows
 from testing.count_sums import METRICS, create_rows, get_counts, sum_counts
 from tests.evaluation.sequences import MIN_ROWS, create_fraud_rows, evaluate_rows
 from tests.member.evaluating_bank import EvaluatingBank, create_model, draw_day

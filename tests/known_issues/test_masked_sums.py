@@ -8,7 +8,7 @@ import pytest
 from fedauc.masking.plan import MIN_GROUP_ROWS_WITHOUT_SCREENER
 from fedauc.training.contract.payload import LocalUpdate
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import MemberTrainer
+from fedauc.training.local import MemberTrainer
 from testing.in_process import run_rounds
 from tests.training.support import PERCEPTRON, create_consortium
 

@@ -11,7 +11,7 @@ from fedauc.training.contract.boosting_broadcast import decode_boosting_broadcas
 from fedauc.training.contract.broadcast import decode_broadcast
 from fedauc.training.contract.incremental_scores import IncrementalScores
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import compute_class_gradient
+from fedauc.training.member.network import compute_class_gradient
 from fedauc.trees.request import decode_request
 from fedauc.trees.sums import compute_mean_vector
 from testing.boosted_jobs import (

@@ -11,7 +11,7 @@ from threadpoolctl import threadpool_limits
 
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.leader.validation import Validator, ValidatorState
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from testing.in_process import load_consortium, run_rounds
 from tests.training.score_lookup import ScoreLookup
 from tests.training.table_jobs import draw_price_rows

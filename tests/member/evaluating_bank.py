@@ -108,7 +108,7 @@ class EvaluatingBank(WindowBank):
 
     def count_rows(self, model, job_ids=(1,), required_job_id=1):
         task = create_task(model, job_ids)
-        return self.evaluate_task(task, required_job_id).counter.update.row_counts
+        return self.evaluate_task(task, required_job_id).update.row_counts
 
 
 class JobHistory:

@@ -50,7 +50,7 @@ def test_only_files_that_no_ancestors_table_had_count(tmp_path, id_column, seed)
     for index, day in enumerate(days):
         bank.write_file(f"{index}.{generator.choice(['csv', 'parquet'])}", day)
     task = replace(create_task(model, [1]), reference_filters=create_filters(specs))
-    assert bank.evaluate_task(task).counter.update.row_counts == (200, 600)
+    assert bank.evaluate_task(task).update.row_counts == (200, 600)
 
 
 def test_sliding_tables_share_filters_of_unchanged_strength(tmp_path, monkeypatch):

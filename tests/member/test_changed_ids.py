@@ -33,7 +33,7 @@ def test_file_whose_trained_rows_have_other_ids_is_left_out(tmp_path, max_sample
     bank.write_file(name, strip_zeros(trained))
     bank.write_file("b.parquet", days[2])
     counted = bank.evaluate_task(create_task(model, [1]))
-    assert counted.counter.update.row_counts == DAY_COUNTS
+    assert counted.update.row_counts == DAY_COUNTS
     assert counted.findings[-1].message.text.endswith("trained rows with other IDs: 1")
 
 

@@ -12,7 +12,7 @@ from fedauc.api import predict_table
 from fedauc.data.encoding.row_ids import select_distinct_rows
 from fedauc.data.errors import DataError
 from fedauc.deployment.config import JobMinimums
-from fedauc.evaluation.counts import ScoredRows, count_row_parts, count_rows
+from fedauc.evaluation.counts import ScoredRows
 from fedauc.evaluation.disclosure import select_opened_counts
 from fedauc.evaluation.figures import add_weighted_recalls, compute_figures
 from fedauc.member import row_store
@@ -23,7 +23,8 @@ from fedauc.rounds.leader.evaluation_submission import (
     _list_ancestry,
     _list_trained_job_ids,
 )
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
+from fedauc.training.member.evaluation import count_row_parts, count_rows
 from testing.count_sums import get_counts, sum_counts
 from testing.window_bank import replace_column
 from tests.member.evaluating_bank import (
@@ -144,7 +145,7 @@ def test_random_history_gives_the_figures_of_the_untrained_rows(tmp_path, models
         for bank, required_id in zip(banks, required_ids, strict=True):
             noted = {key: days for key, days in bank.days_by_job.items() if key > bank.lost_job_id}
             try:
-                updates.append(bank.evaluate_task(task, required_id).counter.update)
+                updates.append(bank.evaluate_task(task, required_id).update)
             except UnknownRowsError:
                 assert evaluated_id not in noted
                 continue
@@ -191,7 +192,7 @@ def test_member_has_the_same_verdict_as_in_training(tmp_path, models, seed):
         bank.create_plan(), bank.checked.rows, bank.config.min_class_rows
     )
     counted = bank.evaluate_task(create_task(model, [1]), 0)
-    assert counted.counter.update.row_counts == trainer._row_counts
+    assert counted.update.row_counts == trainer._data.rows.row_counts
     assert counted.findings[0].message.text.startswith("partitions left out as unreadable: 3 of 4")
     assert counted.findings[0].message in bank.report.findings
 
@@ -210,7 +211,7 @@ def test_segment_has_every_spelling_of_its_value(tmp_path, models, value):
         expected += flags.sum()
     bank.spec = models[0][0].feature_spec
     task = create_task(models[0][0], [1], segment_column="is_foreign", segment_values=(value,))
-    update = bank.evaluate_task(task, 0).counter.update
+    update = bank.evaluate_task(task, 0).update
     assert get_counts(task.layout, update).segment_totals.sum() == expected
 
 

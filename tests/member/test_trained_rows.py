@@ -92,7 +92,7 @@ def test_rows_that_may_have_trained_are_left_out_with_a_finding(bank, models, da
     bank.join_job(models["values"])
     bank.write_file("b.csv", days[0])
     counted = bank.evaluate_task(create_task(models["values"], [1]))
-    assert counted.counter.update.row_counts == (0, 0)
+    assert counted.update.row_counts == (0, 0)
     assert counted.findings[0].message.text.endswith("no ID, and may have trained: 400")
 
 
@@ -178,9 +178,9 @@ def test_no_note_needs_consent_to_a_column_that_the_version_lacks(bank, models, 
     save_consent(tmp_path, Consent(label="label", columns=columns))
     bank.write_file("b.parquet", pa.concat_tables(days[:2]))
     counted = bank.evaluate_task(create_task(model, [2, 1]), 2)
-    assert counted.counter.update.row_counts == DAY_COUNTS and "country" not in counted.columns
+    assert counted.update.row_counts == DAY_COUNTS and "country" not in counted.columns
     counted = bank.evaluate_task(create_task(model, [2, 1]), 1)
-    assert counted.counter.update.row_counts == DAY_COUNTS and "country" not in counted.columns
+    assert counted.update.row_counts == DAY_COUNTS and "country" not in counted.columns
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -211,7 +211,7 @@ def test_file_with_reference_rows_is_left_out(bank, models, days, tmp_path, kind
     bank.write_file("b.csv", pa.concat_tables([table, *days[:new_day_count]]))
     bank.write_file("c.parquet", days[2])
     counted = bank.evaluate_task(create_task(models[kind], [1]))
-    assert counted.counter.update.row_counts == DAY_COUNTS
+    assert counted.update.row_counts == DAY_COUNTS
     assert counted.findings[-1].message.text.endswith("rows of the held-out table: 1")
 
 

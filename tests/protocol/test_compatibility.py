@@ -9,7 +9,7 @@ import zstandard
 
 from fedauc.data.features.spec import CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.protocol.compressed_spec import decompress_spec
-from fedauc.protocol.features import list_required_features
+from fedauc.protocol.features import MEMBER_FEATURES
 from fedauc.protocol.member_messages import (
     Assignment,
     Decline,
@@ -28,11 +28,11 @@ from tests.support import wait_until
 PLAN = MemberPlan(TrainingSettings(), 3, 0, 1, (1, 1))
 AMOUNT = NumericFeature("amount", (0.0, 1.0), (0.0, 1.0))
 SPEC = FeatureSpec((AMOUNT, CategoricalFeature("code", ("a",), quantity=AMOUNT)))
-MEMBER_WITHOUT_SUM_NOISE = """
+MEMBER_WITHOUT_FEATURES = """
 from fedauc.cli.main import main
-from fedauc.protocol.features import MEMBER_FEATURES
+from fedauc.protocol import features
 
-del MEMBER_FEATURES["sum_noise"]
+features.MEMBER_FEATURES = ()
 main()
 """
 
@@ -54,7 +54,7 @@ def decode_job(fields, is_announcement):
 
 
 def create_job_fields():
-    assignment = Assignment(1, "job", "label", b"", b"", "", list_required_features(PLAN, SPEC))
+    assignment = Assignment(1, "job", "label", b"", b"", "", MEMBER_FEATURES)
     return convert_to_fields({"assignment": assignment, "plan": PLAN, "spec": SPEC})
 
 
@@ -108,25 +108,21 @@ def test_member_ignores_an_unknown_message_type():
     assert decode_replica_message(encode_message({"type": "NewMessage"})) is None
 
 
-def test_member_that_lacks_a_feature_declines_only_the_jobs_that_require_it(tmp_path):
+def test_member_that_lacks_a_feature_declines_each_job_and_stays_connected(tmp_path):
     with run_cluster(tmp_path, ["old_bank"]) as cluster:
         directory = cluster.directory / "members" / "old_bank"
-        with (directory / "member.toml").open("a") as file:
-            file.write("[job_minimums]\nsum_noise = 0\n")
         data_path = next((tmp_path / "data" / "members").iterdir())
-        command = [sys.executable, "-c", MEMBER_WITHOUT_SUM_NOISE, "member", directory]
+        command = [sys.executable, "-c", MEMBER_WITHOUT_FEATURES, "member", directory]
         with subprocess.Popen([*command, "--data", data_path]) as process:
             try:
-                job = cluster.submit_job(rounds=100_000)
                 get_status = cluster.client.get_job_status
-                reason = wait_until(lambda: get_status().declined_members.get("old_bank"))
-                assert "does not support the feature 'sum_noise'; install a newer" in reason
-                cluster.wait_for_versions(1)
-                cluster.client.cancel_job(job.job_id)
-                assert get_outcome(cluster, "old_bank").update_count == 0
-                cluster.submit_job(rounds=100_000, sum_noise=0)
-                wait_until(lambda: get_outcome(cluster, "old_bank").row_counts)
-                assert "old_bank" not in get_status().declined_members
+                for _ in range(2):
+                    job = cluster.submit_job(rounds=100_000)
+                    reason = wait_until(lambda: get_status().declined_members.get("old_bank"))
+                    assert "does not support the feature 'rounds_7'; install a newer" in reason
+                    cluster.wait_for_versions(1)
+                    cluster.client.cancel_job(job.job_id)
+                    assert get_outcome(cluster, "old_bank").update_count == 0
             finally:
                 process.kill()
 

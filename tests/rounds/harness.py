@@ -38,7 +38,7 @@ from fedauc.training.contract.masked_payload import Masker
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.holdout.chunks import encode_holdout_chunks
 from fedauc.training.holdout.parts import select_probe_rows
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from testing.job_records import create_start_record
 
 FEATURE_SPEC = FeatureSpec(tuple(NumericFeature(name, (-9.0, 9.0), (-9.0, 9.0)) for name in "ab"))

@@ -67,7 +67,7 @@ def screen_rounds(seed, draw_offsets=None, part=CELLS, hostile_share=0.15, drift
         offsets *= 2.5 * MEMBER_DEVIATION  # Within the limits on norms.
         products[:, 0] += offsets
         step = StepSummary(step_products.tolist(), STEP_DEVIATION)
-        request = ScreeningRequest(updates.tobytes(), penalties, None, False, True, step)
+        request = ScreeningRequest(updates.tobytes(), penalties, None, False, "rules", step)
         request.allowance_units = spent_units
         reply = screen_histograms(request, products)
         assert not (reply.reasons and draw_offsets is None)

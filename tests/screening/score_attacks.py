@@ -2,7 +2,7 @@
 
 from fedauc.algorithms.scores import MAX_SCORE_CODE
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import MemberRows, MemberTrainer
+from fedauc.training.local import MemberRows, MemberTrainer
 from testing.in_process import run_rounds
 from tests.training.support import PERCEPTRON
 

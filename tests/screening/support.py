@@ -8,7 +8,7 @@ from fedauc.data.partitions.loading import find_holdout, list_member_files, read
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 from fedauc.simulation.attacks.coalition import Coalition, HostileSpec
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from testing.in_process import load_consortium, run_rounds
 
 MEMBER_COUNT = 60

@@ -7,7 +7,7 @@ import numpy as np
 from fedauc.algorithms.scores import GRID
 from fedauc.screening.interface import RoundUpdates
 from fedauc.screening.leader import LeaderScreening
-from fedauc.screening.screener import screen_products
+from fedauc.screening.screener import screen_gradient_products
 from fedauc.screening.settings import ScreeningSettings
 
 MEMBER_COUNT, PARAMETER_COUNT, BATCH_SIZE = 60, 200, 64
@@ -81,7 +81,9 @@ class Rounds:
             self.is_degraded,
         )
         request = self.leader.create_request(vectors, updates)
-        decision = self.leader.create_decision(screen_products(request, gradients @ vectors.T))
+        decision = self.leader.create_decision(
+            screen_gradient_products(request, gradients @ vectors.T)[1]
+        )
         weights = self.class_weights * decision.multipliers[:, None]
         aggregate = np.einsum("uc,ucp->cp", weights / weights.sum(axis=0), gradients)
         limited = self.leader.limit_aggregate(*np.float32([aggregate, 0 * aggregate]), 0.0)

@@ -6,7 +6,7 @@ import pytest
 
 from fedauc.training.contract.interface import TrainingError
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import MemberTrainer
+from fedauc.training.local import MemberTrainer
 from testing.in_process import run_rounds
 from tests.screening.consortia import create_dominant_consortium
 

@@ -181,7 +181,7 @@ def screen_rounds(offsets, names=("gradients", "noise"), row_counts=(), period=1
         products = (
             mean + errors * generator.normal(size=(100, 2, VECTOR_COUNT)) + offsets * direction
         )
-        request = ScreeningRequest(updates.tobytes(), penalties, None, False, is_boosting=True)
+        request = ScreeningRequest(updates.tobytes(), penalties, None, False, "rules")
         reply = screen_histograms(request, products)
         penalties = reply.penalties
         multipliers.append(list(reply.multipliers))
@@ -242,7 +242,7 @@ def test_lasting_excess_along_the_proposed_values_needs_the_step_rows_confirmati
             step_products = mean + generator.normal(size=(2, VECTOR_COUNT))
             step_products[1, SUPPORT] += confirmed_share * 0.05 * offset
             step = StepSummary(step_products.tolist(), 2**0.5)
-            request = ScreeningRequest(updates.tobytes(), penalties, None, False, True, step)
+            request = ScreeningRequest(updates.tobytes(), penalties, None, False, "rules", step)
             reply = screen_histograms(request, products)
             penalties = reply.penalties
             yield np.mean(list(reply.multipliers[:5])) / 16
@@ -265,7 +265,7 @@ def test_member_keeps_its_weight_only_if_the_step_rows_have_its_unusual_cells(is
         products = products + generator.normal(size=(20, 2, VECTOR_COUNT))
         products[0, 0, CELLS] += 30 * generator.normal(size=CELLS.stop)
         step = StepSummary(products[0 if is_confirmed else 1 :].mean(axis=0).tolist(), 1.0)
-        request = ScreeningRequest(updates.tobytes(), penalties, None, False, True, step)
+        request = ScreeningRequest(updates.tobytes(), penalties, None, False, "rules", step)
         reply = screen_histograms(request, products)
         penalties = reply.penalties
         multipliers.append(reply.multipliers[0] / 16)

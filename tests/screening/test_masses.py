@@ -26,7 +26,7 @@ def screen_rounds(seed, shares, masses, step_masses=(1.0, 1.0), deviations=0.8):
         products = deviations * generator.normal(size=(MEMBER_COUNT, 2, MASS_INDEX + 1))
         products[..., MASS_INDEX] = 0
         step = StepSummary([center.tolist()] * 2, 0.02, step_masses)
-        request = ScreeningRequest(updates.tobytes(), penalties, None, False, True, step)
+        request = ScreeningRequest(updates.tobytes(), penalties, None, False, "rules", step)
         yield (reply := screen_histograms(request, products + masses[..., None] * center))
         penalties = reply.penalties
 

@@ -7,7 +7,7 @@ import pytest
 from fedauc.screening.interface import CELLS, LEAVES, MASS_INDEX, SUPPORT, RoundUpdates
 from fedauc.screening.leader import LeaderScreening, ScreeningState
 from fedauc.screening.messages import StepSummary
-from fedauc.screening.screener import screen_products
+from fedauc.screening.screener import screen_histogram_products
 from fedauc.screening.settings import ScreeningSettings
 
 MEMBER_COUNT, VECTOR_COUNT, STEP_DEVIATION = 12, MASS_INDEX + 1, 0.02
@@ -29,7 +29,7 @@ def screen_round(state, member_indexes, generator, support, cell_deviation=0.0):
     row_counts, groups = np.full((count, 2), 10_000), np.arange(2 * count).reshape(-1, 2)
     updates = RoundUpdates(member_indexes, row_counts, None, None, row_counts, groups, None)
     request = screening.create_request(np.eye(VECTOR_COUNT), updates)
-    decision = screening.create_decision(screen_products(request, products))
+    decision = screening.create_decision(screen_histogram_products(request, products)[1])
     return screening.encode_state(), decision.multipliers[0]
 
 

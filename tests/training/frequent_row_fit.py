@@ -8,7 +8,7 @@ import numpy as np
 from fedauc.algorithms.factory import create_model
 from fedauc.training.contract.broadcast import decode_broadcast
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import compute_class_gradient
+from fedauc.training.member.network import compute_class_gradient
 from testing.in_process import run_rounds
 from tests.training.support import INPUT_WIDTH, PERCEPTRON, create_consortium
 

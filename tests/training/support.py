@@ -8,7 +8,7 @@ from fedauc.data.encoding.rows import MemberRows
 from fedauc.training.contract.payload import LocalUpdate
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.holdout.parts import LabelledRows
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from testing.aggregation import InProcessEpoch
 from testing.in_process import Consortium
 
@@ -88,7 +88,7 @@ class Job:
         snapshot, generator = self.snapshots[self.version], np.random.default_rng(self.version)
         epoch = InProcessEpoch(self.plan, self.version)
         self.trace = epoch.run_round(self.trainer, self.version, snapshot, updates, generator)
-        result = self.trainer.create_snapshot(self.trace.step)
+        result, self.trainer = self.trainer.finish_round()
         if result.is_repeated:
             self.snapshots[self.version] = replace(result, pool_entries=snapshot.pool_entries)
         else:

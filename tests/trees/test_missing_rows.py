@@ -136,7 +136,7 @@ def test_absence_of_a_bank_with_a_hundredth_of_the_rows_counts(bank_row_count, i
         planner.participation.record_updates(np.arange(member_count), row_counts[:member_count])
     _, request, step_rows = start_single_column()
     problem = BoostingProblem(
-        BoostingBroadcast(0, (1, 1), (0, 0), (0, 0), None, b""),
+        BoostingBroadcast("rules", 0, (1, 1), (0, 0), (0, 0), None, b""),
         request,
         step_rows,
         np.ones((2, request.length)),

@@ -43,7 +43,7 @@ def read_expected(root):
 
 
 @contextmanager
-def run_fixture(root, cancels_job=False, restore_cluster=lambda: None):
+def run_fixture(root, restore_cluster=lambda: None):
     """Yield a client, once the job that was running has ended."""
     directory = root / "deployment"
     start_time = read_expected(root)["versions"][-1]["created_at"] + OUTAGE_SECONDS
@@ -61,8 +61,6 @@ def run_fixture(root, cancels_job=False, restore_cluster=lambda: None):
             stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
         restore_cluster()
         client = stack.enter_context(Cluster(directory / "operator", TIMEOUT_SECONDS))
-        if cancels_job:
-            client.cancel_job(JOB_IDS[-1])
         member_files = {path.stem: path for path in (root / "data/members").iterdir()}
         stack.enter_context(run_members(directory, member_files))
         with suppress(JobError):  # Each release's tests check this job's outcome.

@@ -6,9 +6,7 @@ from msgspec.structs import replace
 from fedauc.api import FedaucError, load_model
 from fedauc.client.jobs.submission import read_job_holdout
 from fedauc.protocol.job import load_job_spec
-from fedauc.rounds.state.records import FIRST_NATIVE_FORMAT_VERSION
 from fedauc.training.holdout.parts import compute_report_mask
-from fedauc.training.leader import trainer
 from tests.support import wait_until
 from tests.upgrade import support
 from tests.upgrade.fixture_writing import MEMBER_NAMES
@@ -18,11 +16,8 @@ from tests.upgrade.write_fixture_0_2_0 import (
     write_day,
 )
 
-# Of log records and the trainer's state.
-JOB_FORMAT_VERSIONS = {"0.2.0": (2, 3), "0.3.0": (3, 4), "0.4.0": (3, 4)}
 
-
-@pytest.fixture(scope="module", params=list(JOB_FORMAT_VERSIONS))
+@pytest.fixture(scope="module", params=["0.2.0", "0.3.0", "0.4.0"])
 def release(request):
     return request.param
 
@@ -33,16 +28,8 @@ def root(release, tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def is_job_resumable(release):
-    record_format, state_format = JOB_FORMAT_VERSIONS[release]
-    return (
-        record_format >= FIRST_NATIVE_FORMAT_VERSION and state_format >= trainer.MIN_FORMAT_VERSION
-    )
-
-
-@pytest.fixture(scope="module")
-def cluster(root, is_job_resumable):
-    with support.run_fixture(root, is_job_resumable) as client:
+def cluster(root):
+    with support.run_fixture(root) as client:
         yield client
 
 
@@ -91,13 +78,10 @@ def test_rollback_and_members_model_files_are_kept(cluster, root):
         support.assert_scores_are_unchanged(root, ROLLBACK_VERSION, path)
 
 
-def test_job_that_was_running_ends_with_a_reason(cluster, is_job_resumable):
+def test_job_that_was_running_ends_with_a_reason(cluster):
     job = cluster.get_job_status(3).job
-    if is_job_resumable:
-        assert (job.state, job.last_version) == ("cancelled", LAST_VERSION)
-    else:
-        assert (job.state, job.last_version) == ("failed", LAST_VERSION)
-        assert "upgraded during the job" in job.reason
+    assert (job.state, job.last_version) == ("failed", LAST_VERSION)
+    assert "upgraded during the job" in job.reason
 
 
 @pytest.mark.parametrize("version", [12, 16, 18])
@@ -141,10 +125,3 @@ def test_daily_job_continues_from_the_promoted_version_and_reaches_the_members(c
     wait_until(
         lambda: all(load_model(path).weights == weights for path in list_member_models(root))
     )
-
-
-@pytest.mark.parametrize("old_release", ["0.3.0", "0.4.0"])
-def test_resumable_job_that_was_running_finishes(old_release, tmp_path):
-    with support.run_fixture(support.extract_fixture(old_release, tmp_path)) as client:
-        job = client.get_job_status(3).job
-    assert (job.state, job.last_version, job.promotion.is_promoted) == ("finished", 66, True)

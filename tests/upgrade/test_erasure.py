@@ -46,7 +46,7 @@ def test_tables_and_probe_rows_of_a_release_are_erased(release, tmp_path):
         rows |= {probe_rows[:200], probe_rows[-200:]}
         for key in "sketches", "own_sketch_count", "tables":  # They have digests of rows.
             (job["feature_spec"].get("split") or {}).pop(key, None)
-    with support.run_fixture(root, cancels_job=release >= "0.3.0") as cluster:
+    with support.run_fixture(root) as cluster:
         last_job = cluster.list_jobs()[-1]
         erasure = cluster.erase_tables(datetime.fromtimestamp(1, UTC))
         assert erasure.last_index == 0

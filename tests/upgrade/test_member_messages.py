@@ -1,4 +1,4 @@
-"""Members of 0.5.0 keep working: their messages still decode, and ours still have their fields.
+"""Earlier members stay connected: their messages still decode, and ours still have their fields.
 
 Only before 0.5.0 is released may `python -m tests.upgrade.write_member_messages` fix a failure.
 """
@@ -6,29 +6,28 @@ Only before 0.5.0 is released may `python -m tests.upgrade.write_member_messages
 import lzma
 
 import msgspec
-import numpy as np
 import pytest
 import zstandard
 from msgspec.structs import replace
 
-from fedauc.data.encoding.rows import MemberRows
 from fedauc.data.features.spec import CategoricalFeature
 from fedauc.data.features.split import Split, SplitRule
-from fedauc.masking.codec import UpdateCodec
+from fedauc.errors import FedaucError
 from fedauc.member.promoted_model import ModelFile, PromotionFollower
 from fedauc.protocol import member_messages as messages
-from fedauc.protocol.compressed_spec import compress_spec, decompress_spec
-from fedauc.protocol.features import list_required_features
+from fedauc.protocol.compressed_spec import compress_spec
+from fedauc.protocol.features import MEMBER_FEATURES
 from fedauc.protocol.promoted_model import PromotedModel, decode_stored_model, encode_stored_model
 from fedauc.protocol.stored_model import StoredModel
-from fedauc.training.contract.increments import join_broadcast
 from fedauc.training.contract.interface import MemberPlan
-from fedauc.training.contract.masked_payload import admit_leader_payload
-from fedauc.training.member.local import create_local_trainer
 from fedauc.wire import IGNORABLE_FIELDS_KEY
 from tests.upgrade.write_member_messages import PATH
 
 DECODERS = {"sent": messages.decode_member_message, "received": messages.decode_replica_message}
+RELEASED_FEATURES = {  # Those of the members of 0.5.0 and 0.6.0.
+    *("masked_payload_4", "sum_noise", "id_column", "report_filter", "member_rule"),
+    *("column_ranges", "boosting", "evaluation"),
+}
 RECORD = msgspec.msgpack.decode(lzma.decompress(PATH.read_bytes()))
 
 
@@ -67,40 +66,11 @@ def test_each_message_keeps_its_fields():
         assert not (added_fields and isinstance(message, messages.Assignment))
 
 
-def test_job_that_uses_nothing_new_gets_no_new_instruction():
+def test_earlier_members_and_replicas_have_no_job_in_common_with_this_release():
     assignment = list_messages(messages.Assignment)[0]
-    spec_data, promoted = assignment.compressed_spec, list_messages(PromotedModel)[-1]
-    for data, value in [
-        (assignment.encoded_plan, assignment.plan),
-        (zstandard.decompress(spec_data), decompress_spec(spec_data)),
-        (promoted.data, decode_stored_model(promoted.data)),
-    ]:
-        assert compare_encodings(data, value) == set()
-    required_features = list_required_features(assignment.plan, decompress_spec(spec_data))
-    assert set(required_features) <= set(assignment.required_features)
-
-
-def test_broadcasts_of_both_stages_give_updates_with_the_layout_of_the_recorded_ones():
-    plan, generator = list_messages(messages.Assignment)[0].plan, np.random.default_rng(0)
-    classes = [np.zeros((count, plan.input_width), np.float32) for count in (50, 200)]
-    for rows in classes:
-        rows[:, plan.continuous_inputs] = generator.normal(size=(len(rows), 1))
-    trainer = create_local_trainer(plan, MemberRows(*classes, (50, 200)), noise_seed=0)
-    updates = {update.base_version: update for update in list_messages(messages.Update)}
-    model, stages = None, set()
-    for message in list_messages(messages.Reply | messages.Proposal):
-        received = message.model if isinstance(message, messages.Reply) else message.iterate
-        if received and received.broadcast:
-            model = received.complete_increments(model)
-            broadcast, update = (
-                join_broadcast(model.broadcast, model.increments),
-                updates[model.version],
-            )
-            length = trainer.compute_update(broadcast, model.version).gradients.shape[1]
-            encoded_length = UpdateCodec(length, model.gradient_norms).encoded_length
-            admit_leader_payload(update.payload, model.version, encoded_length, update.helper_key)
-            stages.add(bool(model.increments))
-    assert stages == {False, True}
+    assert set(MEMBER_FEATURES) - RELEASED_FEATURES
+    with pytest.raises(FedaucError, match="upgrade the replicas first"):
+        _ = assignment.plan
 
 
 def test_promoted_model_with_fields_of_a_newer_release_is_written_once_or_refused(tmp_path):

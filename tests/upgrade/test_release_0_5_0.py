@@ -23,7 +23,9 @@ def test_stopped_log_verifies_and_its_archive_exports(root):
 
 def test_deployment_keeps_its_state_and_trains_on(root):
     with support.run_fixture(root) as cluster:
-        assert cluster.get_job_status(3).job.state == "finished"
+        job = cluster.get_job_status(3).job
+        assert (job.state, job.last_version) == ("failed", LAST_VERSION)
+        assert "upgraded during the job" in job.reason
         assert cluster.get_generation().number == 2
         assert cluster.get_erasure().last_index > cluster.list_jobs()[0].submit_index
         assert [item.name for item in cluster.list_members() if item.refusal] == ["former_bank"]

@@ -26,7 +26,7 @@ def wait_for_refusals(deployment, credentials, is_expected):
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_old_certificate_is_renewed_replaced_and_revoked(release, tmp_path):
     deployment = support.extract_fixture(release, tmp_path) / "deployment"
-    with support.run_fixture(tmp_path, cancels_job=True):
+    with support.run_fixture(tmp_path):
         lost_name, stolen_name = list(load_roster(deployment / "operator").members)[-2:]
         certificates = []
         for name in (lost_name, stolen_name):
@@ -53,7 +53,7 @@ def test_revocations_of_0_4_0_cover_their_keys_and_offline_renewals(tmp_path, ha
     files = {path: path.read_bytes() for path in tmp_path.rglob("revocations.json")}
     revoked_directories = list((tmp_path / "revoked").iterdir())
     assert len(revoked_directories) == 4
-    with support.run_fixture(tmp_path, cancels_job=True):
+    with support.run_fixture(tmp_path):
         for directory in revoked_directories:
             wait_for_refusals(deployment, Credentials(directory), True)
         renewed = enroll_copy(deployment, "operator", "former_operator")

@@ -29,7 +29,7 @@ from fedauc.training.contract.interface import OpenedSum, Snapshot, TrainingPlan
 from fedauc.training.contract.payload import HEADER, admit_header
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 
 CORES = os.sched_getaffinity(0)  # Before the server pins itself to one.
 DEFAULT_OVERRIDES = {"screening": {"enabled": False}, "boosting_rounds": 0}
@@ -106,17 +106,17 @@ class OneStep:
         trainer = self._engine.create_trainer(self._plan, 0, snapshot, {}, chunks)
         generator = np.random.default_rng(self._plan.settings.seed)
         while not snapshot.is_final:
-            problem = trainer.create_problem()
-            prepared = trainer.prepare_round(problem, generator)
-            vector_count, solver = len(prepared.vectors.scales), trainer.prepare_step(problem)
+            trainer.start_round()
+            vector_count = len(trainer.prepare_round(generator).vectors.scales)
+            trainer.prepare_step()
             summaries, aggregate = connection.recv()
             indexes = summaries.member_indexes
-            planned = trainer.plan_sum(prepared, summaries, indexes, True, generator)
+            planned = trainer.plan_sum(summaries, indexes, True, generator)
             _, reply = self._engine.screen_products(
                 planned.screening_request, np.zeros((len(indexes), 2, vector_count))
             )
-            step = trainer.apply_step(planned, solver, OpenedSum(aggregate, summaries, reply))
-            snapshot = trainer.create_snapshot(step)
+            trainer.apply_step(OpenedSum(aggregate, summaries, reply))
+            snapshot, trainer = trainer.finish_round()
             connection.send((snapshot.weights, snapshot.broadcast, snapshot.is_final))
 
 

@@ -1,24 +1,11 @@
-"""A member's update in an evaluation: exact counts, which it masks like a gradient."""
+"""The rows that an evaluation counts, and the fixed-point form of their amounts' sums."""
 
-from collections.abc import Iterable
-from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.evaluation.holders import mark_absences
-from fedauc.evaluation.layout import (
-    AMOUNT_LIMB_BITS,
-    AMOUNT_LIMB_COUNT,
-    AMOUNT_UNIT,
-    MAX_LAST_LIMB,
-    CountVectors,
-    Layout,
-)
-from fedauc.masking.codec import UpdateCodec
-from fedauc.training.contract.payload import MAX_BATCH_ROWS, LocalUpdate
-from fedauc.training.member.batches import must_withhold_rows
+from fedauc.evaluation.layout import AMOUNT_LIMB_BITS, AMOUNT_LIMB_COUNT, AMOUNT_UNIT, MAX_LAST_LIMB
 
 
 class ScoredRows(NamedTuple):
@@ -36,83 +23,11 @@ class ScoredRows(NamedTuple):
         return np.flatnonzero(self.labels), np.flatnonzero(~self.labels)
 
 
-@dataclass(slots=True)
-class CountUpdate(LocalUpdate):
-    """Its `gradients` are int32 counts."""
-
-    def encode_gradients(self, codec: UpdateCodec, rounding_seed: int) -> NDArray[np.int32]:
-        return self.gradients.view(np.int32).copy()  # The caller masks it in place.
-
-
-def count_rows(
-    layout: Layout, rows: ScoredRows, row_ceilings: tuple[int, int] | None, min_class_rows: int = 1
-) -> CountUpdate:
-    return count_row_parts(layout, [rows], row_ceilings, min_class_rows)
-
-
-def count_row_parts(
-    layout: Layout,
-    parts: Iterable[ScoredRows],
-    row_ceilings: tuple[int, int] | None,
-    min_class_rows: int,
-) -> CountUpdate:
-    """Only a class above its ceiling is sampled. `parts` is read twice, one part at a time."""
-    counts = CountVectors(layout, np.zeros((2, layout.length), np.int32))
-    sizes = _select_part_sizes(parts, row_ceilings, min_class_rows)
-    generator, amounts = np.random.default_rng(0), np.zeros(layout.amount_count)
-    for rows, part_sizes in zip(parts, sizes, strict=True):
-        for class_index, indexes in enumerate(rows.split_classes()):
-            if (size := part_sizes[class_index]) < len(indexes):
-                indexes = generator.choice(indexes, size, replace=False)
-            bins, segments = layout.find_bins(rows.scores[indexes]), rows.segment_indexes[indexes]
-            counts.histograms[class_index] += np.bincount(bins, minlength=layout.bin_count)
-            for index, own_layout in enumerate(layout.segment_layouts):
-                own_bins = bins[is_selected := segments == index]
-                if layout.segment_edges:
-                    own_bins = own_layout.find_bins(rows.scores[indexes[is_selected]])
-                cells = np.bincount(own_bins, minlength=layout.bin_count)
-                counts.segments[class_index, index] += cells
-            if class_index == 0:
-                for index, first_bin in enumerate([*layout.first_alert_bins, 0]):
-                    values = rows.amounts[indexes[bins >= first_bin]]
-                    amounts[index] += values.sum()
-                    counts.amount_row_counts[0, index] += np.count_nonzero(values)
-    counts.segment_totals[:] = counts.segments.sum(axis=2)
-    if layout.has_absence_bin:
-        mark_absences(counts)
-    counts.amounts[0] = list(map(_split_limbs, amounts))
-    positive, negative = sizes.sum(axis=0).tolist()
-    return CountUpdate(
-        (positive, negative),
-        (min(positive, MAX_BATCH_ROWS), min(negative, MAX_BATCH_ROWS)),
-        counts.values.view(np.float32),
-        # The payload's format requires one score per class. This one is a constant.
-        (np.zeros(min(positive, 1), np.int16), np.zeros(min(negative, 1), np.int16)),
-    )
-
-
-def _select_part_sizes(
-    parts: Iterable[ScoredRows], row_ceilings: tuple[int, int] | None, min_class_rows: int
-) -> NDArray[np.int64]:
-    """Return how many rows to count, as [part_count, 2]. Rows with one score count as copies."""
-    sizes, scores = [[0, 0]], [np.empty(0, np.float32)] * 2
-    for rows in parts:
-        sizes.append(list(map(len, classes := rows.split_classes())))
-        for index, indexes in enumerate(classes):
-            if len(scores[index]) < min_class_rows:
-                scores[index] = np.union1d(scores[index], rows.scores[indexes])
-    ends = np.cumsum(sizes, axis=0)
-    row_counts = ends[-1].clip(max=row_ceilings) if row_ceilings else ends[-1]
-    if must_withhold_rows(np.minimum(list(map(len, scores)), row_counts), min_class_rows):
-        row_counts = np.zeros(2, np.int64)
-    return np.asarray(np.diff(ends * row_counts // ends[-1].clip(1), axis=0))
-
-
 def join_limbs(limbs: NDArray[np.int64]) -> NDArray[np.float64]:
     return np.asarray(AMOUNT_UNIT * limbs @ 2.0 ** (AMOUNT_LIMB_BITS * np.arange(limbs.shape[-1])))
 
 
-def _split_limbs(amount: float) -> list[int]:
+def split_limbs(amount: float) -> list[int]:
     *shifts, last_shift = range(0, AMOUNT_LIMB_BITS * AMOUNT_LIMB_COUNT, AMOUNT_LIMB_BITS)
     value = round(min(float(amount) / AMOUNT_UNIT, MAX_LAST_LIMB << last_shift))
     return [*((value >> shift) % 2**AMOUNT_LIMB_BITS for shift in shifts), value >> last_shift]

@@ -2,7 +2,7 @@
 
 A repeated last edge gives each histogram an empty bin. A member that has rows of a class puts 1
 there for each segment in which it has none. The histogram of all rows does so for the rows in no
-segment. A member of fedauc 0.5.0 leaves that bin empty, and thus counts as a holder of all parts.
+segment.
 """
 
 import numpy as np
@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 from fedauc.evaluation.layout import CountVectors, Layout
 
 ABSENCE_BIN = -2
-IGNORABLE_FIELD = "layout.has_absence_bin"
 
 
 def add_absence_bin(layout: Layout) -> Layout:

@@ -7,8 +7,9 @@ Each amount sum is followed by the count of its rows that have an amount.
 Each exported threshold is a bin edge, so the counts of its alerts are exact.
 """
 
+import math
 from functools import cached_property
-from typing import Annotated, Any
+from typing import Annotated, Any, ClassVar
 
 import msgspec
 import numpy as np
@@ -17,6 +18,7 @@ from numpy.typing import NDArray
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.thresholds import Threshold
 from fedauc.data.features.reference_filters import ReferenceFilter
+from fedauc.wire import decode_strictly
 
 SPACED_EDGE_COUNT = 4096  # Ordinary scores then need no `refinement`.
 RANGE_MARGIN = 0.5  # Of the held-out scores' range, on each side.
@@ -120,11 +122,25 @@ def convert_from_ranks(ranks: NDArray[np.int64]) -> NDArray[np.float32]:
     return np.abs(ranks).astype(np.int32).view(np.float32) * np.sign(ranks).astype(np.float32)
 
 
-class EvaluationTask(msgspec.Struct, frozen=True, omit_defaults=True):
+class EvaluationTask(
+    msgspec.Struct, frozen=True, omit_defaults=True, tag_field="kind", tag="evaluation"
+):
     """The broadcast of an evaluation's only round. Each refinement repeats that round."""
 
     layout: Layout
     model: bytes = b""  # An encoded `StoredModel`. Members keep their scores for a refinement.
     trained_job_ids: tuple[int, ...] = ()  # The version's job and its ancestors, from the newest.
     reference_filters: tuple[ReferenceFilter, ...] = ()
-    ignorable_fields: tuple[str, ...] = ()  # See `fedauc.wire`.
+    round_index: ClassVar[int] = 0
+    max_scores: ClassVar[tuple[float, float]] = 0.0, 0.0  # No score is shared.
+
+    @property
+    def row_sensitivities(self) -> tuple[float, float]:
+        """A row changes a bin, its segment's bin and total, and each part's mark of absence."""
+        segment_count = self.layout.segment_count
+        norm = math.sqrt(3 + segment_count if segment_count else 1)
+        return math.inf if self.layout.settings.weight_column else norm, norm
+
+
+def decode_task(data: bytes) -> EvaluationTask:
+    return decode_strictly(data, EvaluationTask)

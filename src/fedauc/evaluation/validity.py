@@ -31,7 +31,6 @@ from fedauc.screening.admission import compute_unenrolled_limits, convert_row_ce
 RANGE_VECTOR_COUNT, SCORE_SET_COUNT, SEGMENT_SET_COUNT = 12, 32, 12
 TAIL_SET_COUNT = 2 * QUANTILE_COUNT  # The last vectors.
 UNIT_NORMS = TYPICAL_NORM, TYPICAL_NORM  # Under these, the screener's products are counts.
-REQUEST_PREFIX = b"counts:"  # No request of a training round starts with it.
 MAX_TOTAL_ROWS = 2**31 - 1  # Of a class. The sum of more could wrap around.
 TOLERANCE = 1e-12  # Relative. The screener's products are exact integers over a weight.
 
@@ -52,7 +51,7 @@ class CountScreening(msgspec.Struct, frozen=True):
     auc_change: float  # Of `estimate_auc_change`, for the valid groups.
 
 
-class _Request(msgspec.Struct, frozen=True):
+class _Request(msgspec.Struct, frozen=True, tag_field="kind", tag="evaluation"):
     """Each list is [update_count, 2]."""
 
     group_indexes: list[tuple[int, int]]
@@ -125,7 +124,7 @@ def plan_counts(
         (enrolled / enrolled.sum(axis=0).clip(1)).tolist(),
         count_hostile_members(len(row_ceilings)),
     )
-    return CountPlan(plan, REQUEST_PREFIX + msgspec.msgpack.encode(request), row_counts)
+    return CountPlan(plan, msgspec.msgpack.encode(request), row_counts)
 
 
 def screen_counts(
@@ -135,7 +134,7 @@ def screen_counts(
 
     An invalid group costs no other member its rows of the other class.
     """
-    terms = msgspec.msgpack.decode(request.removeprefix(REQUEST_PREFIX), type=_Request)
+    terms = msgspec.msgpack.decode(request, type=_Request)
     totals = np.reshape(terms.row_counts, (-1, 2, 1))
     counts = products[..., RANGE_VECTOR_COUNT:]
     is_in_range = (counts >= 0) & (counts <= totals * (1 + TOLERANCE))

@@ -15,7 +15,7 @@ from fedauc.masking.streams import expand_product_noise
 CHECKSUM_UNIT = 2**29  # Checksums are rounded, because exact ones would undo the helper's noise.
 
 Floats = NDArray[np.float64]
-ScreenProducts = Callable[[bytes, Floats, Callable[[Floats], Floats]], tuple[Floats, bytes]]
+ScreenProducts = Callable[[bytes, Floats, Callable[[Floats], Floats] | None], tuple[Floats, bytes]]
 
 
 class ScreeningRequest(msgspec.Struct, frozen=True, array_like=True):

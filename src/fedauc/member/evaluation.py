@@ -18,6 +18,7 @@ from fedauc.data.batches.batch import Batch
 from fedauc.data.batches.selection import select_features
 from fedauc.data.encoding.labels import LabelReader
 from fedauc.data.encoding.ranges import check_ranges
+from fedauc.data.encoding.rows import MemberRows
 from fedauc.data.encoding.segments import SegmentMatcher
 from fedauc.data.errors import DataError
 from fedauc.data.features.reference_filters import HashedColumns
@@ -27,9 +28,8 @@ from fedauc.data.storage.base import SourceFile, StorageError, download_files
 from fedauc.data.storage.sources import create_empty_source_error, scan_source
 from fedauc.data.tables.reading import open_table, report_read_errors
 from fedauc.deployment.config import MemberConfig
-from fedauc.errors import FedaucError
-from fedauc.evaluation.counts import CountUpdate, ScoredRows, count_row_parts
-from fedauc.evaluation.layout import EvaluationTask, Layout
+from fedauc.evaluation.counts import ScoredRows
+from fedauc.evaluation.layout import EvaluationTask, decode_task
 from fedauc.member.consent import CONSENT_FILE, ConsentError, check_job_settings, load_consent
 from fedauc.member.data_checks import LocalFinding
 from fedauc.member.data_loader import DataLoader
@@ -38,27 +38,16 @@ from fedauc.member.row_store import IdentifiedRows, RowStore
 from fedauc.member.trained_rows import TrainedRowFilter, TrainedRowNotes
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.promoted_model import decode_stored_model
-from fedauc.training.contract.interface import MemberPlan
-from fedauc.wire import decode_strictly
+from fedauc.training.contract.interface import LocalTrainer, MemberPlan
+from fedauc.training.contract.payload import LocalUpdate
+from fedauc.training.local import MemberTrainer
 
 COPY_SAMPLE_STRIDES = 1, 8  # By class, between the new rows whose values are compared with notes.
 
 
-class RowCounter:
-    """The `LocalTrainer` of an evaluation. It keeps the scores, because a layout can be refined."""
-
-    def __init__(self, count_under: Callable[[Layout], CountUpdate], layout: Layout) -> None:
-        self._count_under, self._layout = count_under, layout
-        self.update = count_under(layout)
-
-    def compute_update(self, broadcast: bytes, base_version: int) -> CountUpdate:
-        if (layout := decode_strictly(broadcast, EvaluationTask).layout) != self._layout:
-            self._layout, self.update = layout, self._count_under(layout)
-        return self.update
-
-
 class CountedRows(NamedTuple):
-    counter: RowCounter
+    trainer: LocalTrainer
+    update: LocalUpdate  # Under the task's first layout.
     columns: list[str]
     checksum: str  # Of the checksums of the files that were counted.
     findings: list[LocalFinding]  # What was left out, although it may be untrained.
@@ -76,9 +65,7 @@ def count_untrained_rows(
 
     No job can load its rows meanwhile, so this raises `CancelledError` once `is_cancelled` is true.
     """
-    task = decode_strictly(broadcast, EvaluationTask)
-    if not task.trained_job_ids:
-        raise FedaucError("the evaluation lacks trained_job_ids; upgrade the replicas first")
+    task = decode_task(broadcast)
     model = TrainedModel(**msgspec.structs.asdict(decode_stored_model(task.model)))
     check_job_settings(plan.settings, config)
     row_filter = notes.load_filter(
@@ -112,10 +99,12 @@ def count_untrained_rows(
     ]:
         if count:
             findings.append(LocalFinding(DataFinding(kind="copies", text=f"{text}: {count:,}")))
-    rows, limits = store.merge_ids(), (plan.row_ceilings, config.min_class_rows)
-    counter = RowCounter(lambda layout: count_row_parts(layout, rows, *limits), task.layout)
+    no_rows = np.empty((0, plan.input_width), np.float32)
+    rows = MemberRows(no_rows, no_rows, (0, 0))
+    trainer = MemberTrainer(plan, rows, config.min_class_rows, scored_rows=store.merge_ids())
+    update = trainer.compute_update(broadcast, 0)
     checksum = xxh3_128_hexdigest("".join(checksums).encode())
-    return CountedRows(counter, reader.columns, checksum, findings)
+    return CountedRows(trainer, update, reader.columns, checksum, findings)
 
 
 def _select_new_files(

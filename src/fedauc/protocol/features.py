@@ -4,25 +4,17 @@ A feature is a behavior of the member that a job relies on. Once it is released,
 meaning, so a changed behavior gets a new name.
 """
 
-from collections.abc import Callable
+from collections.abc import Sequence
 
-from fedauc.data.features.spec import FeatureSpec
-from fedauc.training.boosting.stages import count_boosting_rounds
-from fedauc.training.contract import masked_payload
-from fedauc.training.contract.interface import MemberPlan
+from fedauc.errors import FedaucError
+from fedauc.wire import require_no_names
 
-# The features of this release's member, each with the condition under which a job requires it.
-MEMBER_FEATURES: dict[str, Callable[[MemberPlan, FeatureSpec], object]] = {
-    f"masked_payload_{masked_payload.FORMAT_VERSION}": lambda plan, spec: True,
-    "sum_noise": lambda plan, spec: plan.settings.sum_noise,
-    "id_column": lambda plan, spec: spec.id_column,
-    "report_filter": lambda plan, spec: spec.report_filter,
-    "member_rule": lambda plan, spec: spec.member_rule,
-    "column_ranges": lambda plan, spec: spec.ranges,
-    "boosting": lambda plan, spec: count_boosting_rounds(plan.settings),
-    "evaluation": lambda plan, spec: plan.trained_job_id is not None,
-}
+# Every job requires these. The first stands for the plans, requests and payloads of release 0.7.0.
+MEMBER_FEATURES = ("rounds_7",)
+_RETIRED_FEATURE = "masked_payload_4"  # Every job of releases 0.5.0 and 0.6.0 requires it.
 
 
-def list_required_features(plan: MemberPlan, spec: FeatureSpec) -> tuple[str, ...]:
-    return tuple(name for name, is_required in MEMBER_FEATURES.items() if is_required(plan, spec))
+def require_features(names: Sequence[str]) -> None:
+    if _RETIRED_FEATURE in names:
+        raise FedaucError("the replicas run a release before 0.7.0; upgrade the replicas first")
+    require_no_names("feature", [name for name in names if name not in MEMBER_FEATURES])

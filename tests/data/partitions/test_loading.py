@@ -22,7 +22,7 @@ from fedauc.data.partitions.loading import (
 from fedauc.data.tables import reading as tables
 from fedauc.simulation.attacks.unmasked_payload import encode_update
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member import local
+from fedauc.training.member import network
 from tests.data.support import create_table, fit_holdout, write_parquet
 from tests.training.support import Job, create_consortium, draw_rows
 
@@ -199,8 +199,8 @@ def test_copies_of_a_small_class_give_the_update_of_its_distinct_rows():
 
 def test_batch_of_mostly_one_row_grows_to_the_minimum_of_distinct_rows(monkeypatch):
     rows = draw_rows(np.random.default_rng(0), 8, is_positive=True)
-    compute_gradient = Mock(wraps=local.compute_class_gradients)
-    monkeypatch.setattr(local, "compute_class_gradients", compute_gradient)
+    compute_gradient = Mock(wraps=network.compute_class_gradients)
+    monkeypatch.setattr(network, "compute_class_gradients", compute_gradient)
     compute_payload(rows[[0] * 200 + list(range(8))])
     batches = [batch.rows for call in compute_gradient.call_args_list for batch in call.args[2]]
     assert min(len(np.unique(batch, axis=0)) for batch in batches) == 8

@@ -4,10 +4,6 @@ import numpy as np
 import pytest
 
 from fedauc.masking.plan import SumPlan
-from fedauc.rounds.leader.job_leader import JobLeader
-from fedauc.training.boosting import trainer as boosting
-from fedauc.training.boosting.counting import CountingSchedule
-from fedauc.training.boosting.trainer import BoostingTrainer
 from fedauc.training.engine import TrainingEngine
 from fedauc.trees.columns import FOLD_COUNT
 from tests.rounds.counting_job import ALL_MEMBERS, LARGE_MEMBERS, SMALL_MEMBERS, CountingJob
@@ -145,16 +141,3 @@ def test_repetition_stays_closed_if_a_batch_has_another_scale(job, monkeypatch):
     monkeypatch.setattr(member, "compute_update", compute_smaller_batch)
     job.run_round(ALL_MEMBERS)
     assert job.openings == {0: [ALL_MEMBERS]} and job.get_fold_index() == 0
-
-
-def test_count_that_release_0_5_0_may_have_opened_is_skipped(consortium, monkeypatch):
-    with monkeypatch.context() as patch:  # That release has none of these three.
-        patch.setattr(JobLeader, "_announce_count", lambda *arguments: iter(()))
-        patch.setattr(boosting, "create_counting_schedule", lambda _: CountingSchedule(30))
-        patch.setattr(BoostingTrainer, "_is_count_unannounced", lambda _: False)
-        job = CountingJob(consortium, monkeypatch)
-        job.run_round(ALL_MEMBERS, loses_version=True)
-    job.system.restart()  # The upgraded leader.
-    result = job.finish_job(ALL_MEMBERS[:-1])
-    assert job.openings == {0: [ALL_MEMBERS], 1: [ALL_MEMBERS[:-1]], 2: [ALL_MEMBERS[:-1]]}
-    assert result.holdout_auc > 0.84

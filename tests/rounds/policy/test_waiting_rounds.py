@@ -21,14 +21,14 @@ STEP_SECONDS = 0.05
 @pytest.fixture(autouse=True)
 def schedule_waiting_rounds(monkeypatch):
     """Make the rounds that commit versions 11, 21 and so on waiting rounds, and no later others."""
-    create_snapshot, snapshots = RoundTrainer.create_snapshot, []
+    create_snapshot, snapshots = RoundTrainer._create_snapshot, []
 
     def create_scheduled_snapshot(*arguments):
         snapshots.append(create_snapshot(*arguments))
         is_waiting_round = len(snapshots) % WAITING_INTERVAL == 0
         return msgspec.structs.replace(snapshots[-1], is_waiting_round=is_waiting_round)
 
-    monkeypatch.setattr(RoundTrainer, "create_snapshot", create_scheduled_snapshot)
+    monkeypatch.setattr(RoundTrainer, "_create_snapshot", create_scheduled_snapshot)
 
 
 def start_second_round(member_count=6, **settings):

@@ -4,7 +4,7 @@ import numpy as np
 
 from fedauc.algorithms.factory import create_model
 from fedauc.simulation.attacks.unmasked_payload import encode_update
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 
 
 class Member:

@@ -7,7 +7,7 @@ from fedauc.masking.plan import MIN_GROUP_ROWS
 from fedauc.simulation.attacks.coalition import Coalition, HostileSpec
 from fedauc.simulation.ceilings import compute_row_ceilings
 from fedauc.training.contract.broadcast import decode_broadcast
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from tests.screening.support import SmallConsortium
 
 

@@ -327,7 +327,7 @@ def test_sums_with_a_capped_batch_have_their_noise():
 
 def test_short_batch_loses_weight_without_a_violation(monkeypatch):
     monkeypatch.setattr(
-        "fedauc.training.member.local.compute_sampling_rate", lambda count, *_: 250 / count
+        "fedauc.training.member.network.compute_sampling_rate", lambda count, *_: 250 / count
     )
     assert record_history().list_violations() == []
 

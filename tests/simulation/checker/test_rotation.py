@@ -1,14 +1,12 @@
 """A job with rotated terms on the real state machines, and leaders that break its rules."""
 
-import msgspec
-
 from fedauc.masking.leader import EpochMembers, LeaderAggregator
 from fedauc.protocol.member_messages import encode_message
 from fedauc.rounds.policy.member_outcomes import MemberOutcomes
 from fedauc.rounds.state.records import JobStarted
 from fedauc.training.leader import rotation_planner
 from fedauc.training.leader.rotation_planner import RotationPlanner
-from fedauc.training.member import local
+from fedauc.training.member import network
 from tests.rounds.harness import System
 from tests.simulation.checker.support import History, MemoryRecorder
 from tests.training.rotating_jobs import BATCH_SETTINGS, ROW_COUNTS, SMALL_MEMBERS
@@ -71,7 +69,7 @@ def test_wrong_weight_factor_is_a_violation(monkeypatch):
 def test_missing_due_term_is_a_violation(monkeypatch):
     monkeypatch.setattr(LeaderAggregator, "_check_term_kinds", lambda _, indexes: indexes >= 0)
     monkeypatch.setattr(
-        local, "compute_member_factors", lambda _, __, plan: [1, int(plan.member_index != 2)]
+        network, "compute_member_factors", lambda _, __, plan: [1, int(plan.member_index != 2)]
     )
     expected = "coefficients: version 1 has an update that lacks a term which is due"
     assert expected in run_job(1)[1].list_violations()
@@ -100,7 +98,3 @@ def test_assignments_reveal_neither_the_secret_nor_the_id_from_which_it_derives(
     assert len({item.plan.rotation_key for item in assignments}) == len(assignments)
     assert job.plan.secret not in encode_message(assignments[0])
     assert assignments[0].attempt_id not in (job.attempt_id, job.plan.secret.hex())
-    # Otherwise members of 0.5.0 would decline the job.
-    assert msgspec.msgpack.decode(assignments[0].encoded_plan)["ignorable_fields"] == [
-        "rotation_key"
-    ]

@@ -9,7 +9,7 @@ from fedauc.simulation.checker.history import check_history
 from fedauc.simulation.recording import RecordedSession, Recorder
 from fedauc.training.contract.interface import Validation
 from fedauc.training.leader.participation import Participation
-from fedauc.training.member.local import MemberTrainer
+from fedauc.training.local import MemberTrainer
 from tests.rounds.harness import System
 from tests.rounds.job_steps import set_ceilings
 from tests.simulation.checker.support import ROW_COUNTS, record_history
@@ -109,7 +109,7 @@ def test_job_with_small_hostile_and_absent_members_has_no_violation(monkeypatch,
     def compute_hostile_update(trainer, broadcast, version):
         update = compute_update(trainer, broadcast, version)
         if version % 5 < 2:
-            update.gradients[:] *= factors[trainer._member_index, :, None]
+            update.gradients[:] *= factors[trainer._data.plan.member_index, :, None]
         return update
 
     def store_payload(payload):

@@ -14,7 +14,7 @@ from fedauc.training.boosting.trainer import BoostingTrainer
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.leader.planner import MAX_SUM_NORM_RATIO
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from fedauc.trees.ensemble import Ensemble, decode_ensemble
 from fedauc.trees.grower import apply_sums
 from testing.aggregation import InProcessEpoch
@@ -147,8 +147,9 @@ def test_trainer_that_resumes_in_every_round_computes_the_same_versions(consorti
             broadcast = base.get_broadcast()
             updates = {i: item.compute_update(broadcast, version) for i, item in enumerate(members)}
             arguments = version, snapshot, updates, np.random.default_rng(version)
-            trace = InProcessEpoch(plan, version).run_round(trainer, *arguments)
-            snapshots.append(snapshot := trainer.create_snapshot(trace.step))
+            InProcessEpoch(plan, version).run_round(trainer, *arguments)
+            snapshot, trainer = trainer.finish_round()
+            snapshots.append(snapshot)
             pool[version + 1], increments = snapshot.pool_entries, snapshot.increments[-1:]
             base = base._replace(
                 version=version + 1, snapshot=snapshot, increments=base.increments + increments

@@ -1,7 +1,5 @@
 """A member decodes what the leader encodes, and allocates only bounded memory for it."""
 
-import base64
-
 import msgspec
 import numpy as np
 import pytest
@@ -13,7 +11,6 @@ from fedauc.training.contract.broadcast import (
     Broadcast,
     decode_broadcast,
     encode_broadcast,
-    is_boosting_broadcast,
 )
 from fedauc.training.contract.interface import TrainingError
 from fedauc.training.contract.settings import TrainingSettings
@@ -59,21 +56,6 @@ def test_unknown_field_is_refused_by_name(parent_name):
     fields.get(parent_name, fields)["min_cell_rows"] = 8
     with pytest.raises(UnsupportedFeatureError, match="min_cell_rows"):
         decode_broadcast(msgspec.msgpack.encode(fields))
-
-
-# `create_protected_broadcast`, as fedauc 0.4.0 encoded it.
-FORMAT_4_BROADCAST = base64.b64decode(
-    "BAAAAAMAAAAAAAAAAAAkQAAAAAAAADRAAACAPpmUxBMotS/9YAIHTQAAEAAAAQD9/wALxBMotS/9YAIHTQAAEAAAAQD9"
-    "/wALxBMotS/9YAIHTQAAEICAAQD9/wALxBMotS/9YAIHTQAAED8/AQD9/wALkss/EAAAAAAAAJLEEyi1L/0gClEAAAAA"
-    "AAAAAAAAAADEEyi1L/0gClEAAICAgICAgICAgIDEBIA/gD/EBAAAAQDEBoA/AACAP8CSKADECAAAwD8AACBAlpAHkQHL"
-    "QAAAAAAAAADLQAgAAAAAAACSkss/4AAAAAAAAMs/0AAAAAAAAMA="
-)
-
-
-def test_broadcast_that_release_0_4_stored_is_decoded():
-    assert not is_boosting_broadcast(FORMAT_4_BROADCAST)
-    decoded = decode_broadcast(FORMAT_4_BROADCAST)
-    assert encode_broadcast(decoded) == encode_broadcast(create_protected_broadcast())
 
 
 @pytest.mark.parametrize("scale", [0, 1e-9, 0.1, 1e6])

@@ -16,7 +16,7 @@ from fedauc.algorithms.scores import GRID
 from fedauc.simulation.attacks.unmasked_payload import decode_update, encode_update
 from fedauc.training.contract.broadcast import Broadcast
 from fedauc.training.contract.payload import MAX_GRADIENT_VALUE, LocalUpdate, MalformedUpdateError
-from fedauc.training.member.local import compute_class_gradient
+from fedauc.training.member.network import compute_class_gradient
 from tests.training.support import CODES, UPDATE
 
 NO_CODES = CODES[:0]

@@ -16,11 +16,8 @@ from fedauc.masking.required_noise import NOISE_MULTIPLIER, SumRows
 from fedauc.training.contract.broadcast import decode_broadcast, encode_broadcast
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.contract.sum_noise import RoundLoss, create_sum_noise
-from fedauc.training.member.local import (
-    compute_class_gradient,
-    compute_class_gradients,
-    create_local_trainer,
-)
+from fedauc.training.local import create_local_trainer
+from fedauc.training.member.network import compute_class_gradient, compute_class_gradients
 from fedauc.training.member.shared_scores import SCORE_NOISE_DEVIATION
 from testing.in_process import run_rounds
 from tests.training.clipped_sums import (
@@ -202,7 +199,7 @@ def test_batch_of_a_noisy_sum_is_secret(monkeypatch, sum_noise, is_secret):
     settings = TrainingSettings(model=NETWORK, positive_batch_rows=100, sum_noise=sum_noise)
     consortium = create_consortium([(1000, 100)])
     job, spy = Job(consortium, settings), Mock(wraps=compute_class_gradients)
-    monkeypatch.setattr("fedauc.training.member.local.compute_class_gradients", spy)
+    monkeypatch.setattr("fedauc.training.member.network.compute_class_gradients", spy)
     member = create_local_trainer(job.engine.create_member_plan(job.plan, 0), consortium.members[0])
     for _ in range(2):
         member.compute_update(job.snapshots[0].broadcast, 0)

@@ -71,11 +71,14 @@ def test_workers_give_the_scores_that_the_leader_would_compute(
     for _ in range(4):
         request = job.trainer.create_candidate_request(worker_count)
         results = [score_candidates(request) for score_candidates in scorers]
-        problem, expected = job.trainer.create_problem(results), job.trainer.create_problem()
+        job.trainer.start_round(results)
+        problem = job.trainer._problem
+        job.trainer.start_round()
+        expected = job.trainer._problem
         np.testing.assert_array_equal(problem.row_indexes, expected.row_indexes)
         np.testing.assert_allclose(problem.local.scores, expected.local.scores, atol=1e-5)
         with pytest.raises(TrainingError, match="the workers scored"):
-            job.trainer.create_problem(sorted(results)[:-1])
+            job.trainer.start_round(sorted(results)[:-1])
         job.run_round()
 
 

@@ -18,7 +18,8 @@ from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.contract.broadcast import decode_broadcast, encode_broadcast
 from fedauc.training.contract.interface import TrainingError
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import compute_class_gradients, create_local_trainer
+from fedauc.training.local import create_local_trainer
+from fedauc.training.member.network import compute_class_gradients
 from testing.in_process import run_rounds
 from tests.training.support import Job, create_consortium
 
@@ -37,7 +38,7 @@ def run_checked_round(job, member_indexes, monkeypatch):
     spy = Mock(wraps=compute_class_gradients)
     broadcast = job.snapshots[job.version].broadcast
     with monkeypatch.context() as patch:
-        patch.setattr("fedauc.training.member.local.compute_class_gradients", spy)
+        patch.setattr("fedauc.training.member.network.compute_class_gradients", spy)
         updates = {i: job.members[i].compute_update(broadcast, job.version) for i in member_indexes}
     distinct_counts = np.array(
         [[len(set(map(bytes, batch.rows))) for batch in call.args[2]] for call in spy.mock_calls]
@@ -122,7 +123,7 @@ def test_noise_follows_a_mostly_excluded_sum_only_while_it_repeats(holder_row_co
 def test_closed_sum_ages_the_evidence_of_the_noise_screen(monkeypatch):
     job = Job(create_consortium([(100, 100)] * 4), TrainingSettings(model=MODEL))
     job.run_round()
-    state = job.trainer.stage._planner.screening._state
+    state = job.trainer._planner.screening._state
     state.missed_ratio = 1.2
     assert not run_checked_round(job, range(3), monkeypatch).any()
     assert state.missed_ratio < 1
@@ -130,7 +131,7 @@ def test_closed_sum_ages_the_evidence_of_the_noise_screen(monkeypatch):
 
 def test_slight_excess_of_noise_leaves_honest_members_most_of_their_weight():
     job = Job(create_consortium([(400, 1000)] * 2 + [(50, 1000)] * 4), TrainingSettings())
-    screening = job.trainer.stage._planner.screening
+    screening = job.trainer._planner.screening
     for _ in range(6):
         screening._state.missed_ratio, screening._state.noise_limit = 1.6, 1e-6
         screening._penalties["noise"][:] = 0
@@ -192,7 +193,7 @@ def test_legitimate_batch_of_a_noisy_sum_is_secret(row_count, batch_rows, object
     settings = TrainingSettings(model=MODEL, negative_batch_rows=batch_rows, objective=objective)
     weights = Job(consortium, settings).snapshots[0].weights  # A warm start has hard negatives.
     job, spy = Job(consortium, settings, weights=weights), Mock(wraps=compute_class_gradients)
-    monkeypatch.setattr("fedauc.training.member.local.compute_class_gradients", spy)
+    monkeypatch.setattr("fedauc.training.member.network.compute_class_gradients", spy)
     plan = job.engine.create_member_plan(job.plan, 0)
     for seed in range(2):
         member = create_local_trainer(plan, consortium.members[0], noise_seed=seed)
@@ -226,7 +227,8 @@ def test_rows_of_an_absent_member_do_not_weaken_the_regularization(sum_noise):
         job = Job(create_consortium([(60, 3000)] * 5 + [(absent_row_count, 0)]), settings)
         for _ in range(2):
             job.apply_updates(dict(islice(job.compute_updates().items(), 5)))
-        row_counts.append(job.trainer.create_problem().local.rare_row_count)
+        job.trainer.start_round()
+        row_counts.append(job.trainer._problem.local.rare_row_count)
     assert row_counts == pytest.approx([300, 300], rel=0.01)
 
 

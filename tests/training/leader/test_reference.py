@@ -18,7 +18,7 @@ from fedauc.training.leader.reference import (
     run_reference_task,
 )
 from fedauc.training.leader.trainer import decode_trainer_state
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from testing.boosted_jobs import (
     LOOKUP_INPUTS,
     SMALL_NETWORK,

@@ -8,8 +8,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedauc.training.contract.broadcast import decode_broadcast, is_boosting_broadcast
+from fedauc.training.contract.broadcast import decode_broadcast
 from fedauc.training.contract.increments import JoinedBroadcast
+from fedauc.training.contract.request import read_envelope
 from fedauc.training.contract.rotation import ROTATION_PERIOD, compute_member_factors
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.leader.participation import Participation
@@ -20,7 +21,7 @@ from fedauc.training.leader.rotation_planner import (
     RotationState,
 )
 from fedauc.training.leader.trainer import decode_trainer_state
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from testing.boosted_jobs import create_rule_consortium
 from testing.hostile_members import create_hostile_factory
 from testing.in_process import run_rounds
@@ -50,14 +51,14 @@ def change_members(member_indexes, compute_update):
 
 
 def ignore_rotation(trainer, broadcast, version):
-    """Compute the update of a member of 0.5.0."""
+    """Compute the update of a member that ignores the rotation."""
 
     def remove_field(data):
         fields = msgspec.msgpack.decode(data)
-        assert list(fields.pop("ignorable_fields")) == ["rotation"] and fields.pop("rotation")
+        assert fields.pop("rotation")
         return msgspec.msgpack.encode(fields)
 
-    if not is_boosting_broadcast(broadcast):
+    if read_envelope(broadcast).kind == "network":
         return trainer.compute_update(remove_field(broadcast), version)
     joined = msgspec.msgpack.decode(broadcast, type=JoinedBroadcast)
     joined = JoinedBroadcast(memoryview(remove_field(joined.broadcast)), joined.increments)

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fedauc.training.contract.increments import Increment, join_broadcast
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from fedauc.trees.ensemble import decode_ensemble, encode_ensemble
 from testing.deterministic.consortium import Consortium
 from testing.deterministic.schedule import run_schedule

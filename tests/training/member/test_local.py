@@ -11,7 +11,7 @@ from fedauc.training.contract.interface import TrainingError
 from fedauc.training.contract.payload import MAX_BATCH_ROWS
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.contract.sum_noise import SumNoise
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 from fedauc.training.member.shared_scores import SCORE_NOISE_DEVIATION
 from tests.training.support import PERCEPTRON, Job, create_consortium
 
@@ -82,7 +82,7 @@ def test_noise_cannot_be_derived_from_the_plan_and_the_broadcast():
 
 
 def test_shared_scores_are_those_of_the_gradient(monkeypatch):
-    monkeypatch.setattr("fedauc.training.member.local.hide_scores", lambda scores, *_: scores)
+    monkeypatch.setattr("fedauc.training.member.network.hide_scores", lambda scores, *_: scores)
     for name in "compute_max_norm", "compute_legitimate_shares":
         monkeypatch.setattr(SumNoise, name, lambda *_: None)
     # The unclipped gradient of the output bias is the mean coefficient of the batch's noisy scores.
@@ -98,7 +98,7 @@ def test_shared_scores_are_those_of_the_gradient(monkeypatch):
 
 def test_round_code_imports_no_slow_library():
     code = (
-        "import sys, fedauc.training.engine, fedauc.training.member.local;"
+        "import sys, fedauc.training.engine, fedauc.training.local;"
         "print([name for name in ('pyarrow', 'scipy.stats', 'torch') if name in sys.modules])"
     )
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "[]"

@@ -6,7 +6,7 @@ import pytest
 from fedauc.algorithms.comparison import compute_shares_below
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.member.local import compute_class_gradient
+from fedauc.training.member.network import compute_class_gradient
 from testing.in_process import Consortium
 from tests.training.clipped_sums import MODELS, create_broadcast, draw_rows, find_mass_index
 from tests.training.support import Job
@@ -33,7 +33,7 @@ def train_and_measure_auc(consortium, report_rows, first_member_factor):
         updates[0].gradients *= first_member_factor
         job.apply_updates(updates)
     weights = np.frombuffer(job.snapshots[job.version].weights, np.float32)
-    scores = [job.members[0]._model.compute_scores(weights, rows) for rows in report_rows]
+    scores = [job.members[0]._data.model.compute_scores(weights, rows) for rows in report_rows]
     return compute_shares_below(*scores).mean()
 
 

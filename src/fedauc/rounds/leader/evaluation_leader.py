@@ -34,7 +34,6 @@ from fedauc.evaluation.figures import (
     describe_margin,
 )
 from fedauc.evaluation.holders import (
-    IGNORABLE_FIELD,
     find_shared_parts,
     take_absences,
     write_absences,
@@ -93,9 +92,7 @@ class Refinement(NamedTuple):
     number: int  # From 1.
 
     def encode_broadcast(self) -> bytes:
-        return msgspec.msgpack.encode(
-            EvaluationTask(self.layout, ignorable_fields=(IGNORABLE_FIELD,))
-        )
+        return msgspec.msgpack.encode(EvaluationTask(self.layout))
 
 
 class _EarlierSum(NamedTuple):

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedauc.data.features.reference_filters import ReferenceFilter, ReferenceFilterBuilder
-from fedauc.evaluation.holders import IGNORABLE_FIELD, add_absence_bin
+from fedauc.evaluation.holders import add_absence_bin
 from fedauc.evaluation.layout import EvaluationTask, create_layout
 from fedauc.evaluation.validity import UNIT_NORMS, complete_ceilings
 from fedauc.protocol.job import JobSpec
@@ -17,7 +17,7 @@ from fedauc.protocol.stored_model import create_member_spec
 from fedauc.rounds.leader.driver import Steps
 from fedauc.rounds.state.model_state import ModelState
 from fedauc.rounds.state.record_reader import RecordReader
-from fedauc.rounds.state.records import JobDescription, JobQueued, JobStarted
+from fedauc.rounds.state.records import RECORD_FORMAT_VERSION, JobDescription, JobQueued, JobStarted
 from fedauc.training.contract.interface import Snapshot, TrainingPlan
 
 # The keys that an evaluation takes from the job that trained its version. They include each key of
@@ -83,7 +83,6 @@ def start_evaluation(
         encode_stored_model(model),
         tuple(job.job_id for job in ancestry),
         reference_filters,
-        ignorable_fields=("trained_job_ids", "reference_filters", IGNORABLE_FIELD),
     )
     ceilings = _list_ceilings(state)
     plan = TrainingPlan(
@@ -111,7 +110,7 @@ def start_evaluation(
     )
     fields = {name: getattr(queued, name) for name in JobDescription.__struct_fields__}
     fields |= {"submitted_at": get_wall_time(), "author": msgspec.UNSET, "row_ceilings": ceilings}
-    fields["members"] = state.list_active_members()
+    fields |= {"members": state.list_active_members(), "format_version": RECORD_FORMAT_VERSION}
     return JobStarted(**fields, plan=plan, snapshot=snapshot, chunk_indexes={}, chunk_digests=[])
 
 

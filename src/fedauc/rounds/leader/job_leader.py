@@ -28,7 +28,7 @@ from fedauc.rounds.leader.epoch_leader import EpochLeader
 from fedauc.rounds.leader.epochs import Epochs
 from fedauc.rounds.leader.masked_sum import MaskedSum
 from fedauc.rounds.leader.sum_round import SumRound
-from fedauc.rounds.leader.training_driver import BaseVersion, TrainingDriver
+from fedauc.rounds.leader.training_driver import CommittedVersion, TrainingDriver
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.messages.role_messages import RoleResult
 from fedauc.rounds.messages.worker_messages import Propose, RoundMessage
@@ -67,7 +67,7 @@ class JobLeader(EpochLeader):
         snapshot = reader.read_snapshot(
             state.job_state.repetition_index or state.job_state.snapshot_index
         )
-        base = BaseVersion(state.version, snapshot, dict(state.job_state.pool_indexes))
+        base = CommittedVersion(state.version, snapshot, dict(state.job_state.pool_indexes))
 
         self._driver: JobDriver = TrainingDriver(environment, reader, job, base, round_ids)
         self._members = EpochMembers(len(job.plan.row_ceilings))

@@ -6,10 +6,6 @@ from concurrent.futures import Future
 from functools import partial
 from typing import NamedTuple
 
-import numpy as np
-from numpy.typing import NDArray
-
-from fedauc.masking.summaries import Summaries
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.leader.driver import (
     PhaseTimer,
@@ -40,7 +36,6 @@ from fedauc.training.contract.increments import Increments, group_increments
 from fedauc.training.contract.interface import (
     OpenedSum,
     ProposedModel,
-    ScreeningPlan,
     Snapshot,
     Trainer,
 )
@@ -53,7 +48,7 @@ MAX_STEP_INCREMENT_BYTES = 32 << 10
 MAX_OVERLAPPING_WORKER_COUNT = 3
 
 
-class BaseVersion(NamedTuple):
+class CommittedVersion(NamedTuple):
     """The committed state from which an epoch resumes."""
 
     version: int
@@ -67,7 +62,7 @@ class TrainingDriver:
         environment: Environment,
         reader: RecordReader,
         job: JobStarted,
-        base: BaseVersion,
+        base: CommittedVersion,
         request_ids: Iterator[int],
     ) -> None:
         self._environment, self._reader, self._job = environment, reader, job
@@ -78,8 +73,7 @@ class TrainingDriver:
         self._scored_weights: bytes | None = None  # None until the version's evaluation starts.
         self._trainer: Trainer
         # These belong to the open round.
-        self._planned: ScreeningPlan
-        self._solver_task: Future[object]
+        self._solver_task: Future[None]
         self._step: ProposedModel  # Of `_snapshot`.
         self._score_request_ids: list[int] = []  # Of the newest evaluation, by batch.
 
@@ -114,40 +108,26 @@ class TrainingDriver:
         scores = yield from self._gather_results(
             scoring_id, environment.worker_count * bool(request)
         )
-        problem = yield from run_task(environment, partial(trainer.create_problem, scores))
+        yield from run_task(environment, partial(trainer.start_round, scores))
         results = yield from self._gather_results(reference_id, len(tasks))
         generator = create_secret_generator(environment)
         prepared = yield from run_task(
-            environment, partial(trainer.prepare_round, problem, generator, results)
+            environment, partial(trainer.prepare_round, generator, results)
         )
-        self._solver_task = environment.start_task(partial(trainer.prepare_step, problem))
-
-        def plan_sum(
-            summaries: Summaries,
-            key_indexes: NDArray[np.int64],
-            has_screener: bool,
-            generator: np.random.Generator,
-        ) -> ScreeningPlan:
-            arguments = summaries, key_indexes, has_screener, generator
-            self._planned = trainer.plan_sum(prepared, *arguments)
-            return self._planned
-
+        self._solver_task = environment.start_task(trainer.prepare_step)
         snapshot, is_due = self._snapshot, prepared.weight_factors > 0
         norms, fold_index = snapshot.gradient_norms, snapshot.fold_index
-        return SumRequest(prepared.vectors, norms, plan_sum, fold_index, is_due)
+        return SumRequest(prepared.vectors, norms, trainer.plan_sum, fold_index, is_due)
 
     def apply_sum(self, opened: OpenedSum, timer: PhaseTimer) -> Steps[Snapshot]:
         environment, trainer = self._environment, self._trainer
-        solver = yield from wait_for_task(self._solver_task)
-        self._step = yield from run_task(
-            environment, partial(trainer.apply_step, self._planned, solver, opened)
-        )
+        yield from wait_for_task(self._solver_task)
+        self._step = yield from run_task(environment, partial(trainer.apply_step, opened))
         timer.record_phase("step")
         self._scored_weights = None
         if self._step.increments or environment.worker_count <= MAX_OVERLAPPING_WORKER_COUNT:
             self._request_scores(self._step.weights, self._step.increments)
-        task = partial(trainer.create_snapshot, self._step)
-        self._snapshot = yield from run_task(environment, task)
+        self._snapshot, self._trainer = yield from run_task(environment, trainer.finish_round)
         timer.record_phase("snapshot")
         return self._snapshot
 

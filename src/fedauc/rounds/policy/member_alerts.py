@@ -17,9 +17,7 @@ from fedauc.algorithms.thresholds import MAX_ALERT_RATE_FACTOR, MAX_MARGIN
 from fedauc.rounds.policy.scored_version import list_scored_versions
 from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import JobStarted, VersionCommitted
-from fedauc.training.contract.boosting_broadcast import decode_boosting_broadcast
-from fedauc.training.contract.broadcast import decode_broadcast, is_boosting_broadcast
-from fedauc.training.contract.interface import Snapshot
+from fedauc.training.kinds import decode_round_request
 from fedauc.training.member.shared_scores import SCORE_NOISE_DEVIATION
 
 COMPARED_RATE = 0.01  # Small members clamp their scores near that threshold.
@@ -39,9 +37,8 @@ def check_member_alerts(
             return
         parent = reader.read_version(scored.version - 1)[0]
         assert isinstance(parent, VersionCommitted)
-        rates = compare_alert_rates(
-            parent.metrics, _get_max_score(parent.snapshot), scored.snapshot.pool_entries
-        )
+        max_score = decode_round_request(parent.snapshot.broadcast).max_scores[1]
+        rates = compare_alert_rates(parent.metrics, max_score, scored.snapshot.pool_entries)
         if rates and MAX_ALERT_RATE_FACTOR * rates[0] < rates[1]:
             yield (
                 f"held-out table: {rates[0]:.2%} of the members' legitimate rows reach its "
@@ -77,9 +74,3 @@ def compare_alert_rates(
     expected_rate = min(COMPARED_RATE, float(np.mean(hidden_rates)))
     is_measurable = expected_rate * MAX_ALERT_RATE_FACTOR >= COMPARED_RATE
     return (float(rate), expected_rate) if is_measurable else None
-
-
-def _get_max_score(snapshot: Snapshot) -> float:
-    if is_boosting_broadcast(snapshot.broadcast):
-        return decode_boosting_broadcast(snapshot.broadcast).max_scores[1]
-    return decode_broadcast(snapshot.broadcast).max_legitimate_score

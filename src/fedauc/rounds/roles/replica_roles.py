@@ -6,7 +6,6 @@ Its secrets exist only in memory, and end with the epoch. A single replica is it
 import logging
 
 from fedauc.errors import FedaucError, describe_error
-from fedauc.evaluation.validity import REQUEST_PREFIX, screen_counts
 from fedauc.masking.helper import compute_plan_digest
 from fedauc.masking.screener import Screener
 from fedauc.masking.streams import KEY_BYTES, KeyPair
@@ -140,10 +139,7 @@ class _Epoch:
             self._is_intact = False
             return
         request, engine = message.request, self._environment.engine
-        has_counts = request.context.startswith(REQUEST_PREFIX)
-        screener = Screener(
-            self._noise_seed, screen_counts if has_counts else engine.screen_products
-        )
+        screener = Screener(self._noise_seed, engine.screen_products)
         result = screener.screen_groups(request)
         plan_digest = compute_plan_digest(request.plan)
         opening = OpenSum(self.epoch_id, request.version, plan_digest, result.levels)

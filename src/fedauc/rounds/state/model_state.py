@@ -22,6 +22,7 @@ from fedauc.rounds.state.member_evidence import (
 from fedauc.rounds.state.records import (
     FIRST_NATIVE_FORMAT_VERSION,
     GENESIS_DIGEST,
+    RECORD_FORMAT_VERSION,
     ArchivedVersion,
     ChunkStored,
     CountAnnounced,
@@ -60,6 +61,13 @@ def add_accepted_updates(
         if (held := newest.get(update.member_index)) and held.base_version < update.base_version:
             previous[update.member_index] = held
         newest[update.member_index] = update
+
+
+def is_job_loadable(job: Job) -> bool:
+    """A running job needs its training state, which only its own release can continue."""
+    if job.state == "running":
+        return job.format_version == RECORD_FORMAT_VERSION
+    return job.format_version >= FIRST_NATIVE_FORMAT_VERSION
 
 
 def _get_job_id(job: Job) -> int:
@@ -195,8 +203,8 @@ class ModelState(msgspec.Struct):
         )
 
     def is_newest_job_loadable(self) -> bool:
-        """Return whether there is a job, and this release can read its training state."""
-        return bool(self.jobs) and self.jobs[-1].format_version >= FIRST_NATIVE_FORMAT_VERSION
+        """Return whether there is a job, and this release can read its plan."""
+        return bool(self.jobs) and is_job_loadable(self.jobs[-1])
 
     def list_active_members(self) -> dict[str, int]:
         """Return the index of each member that has neither left nor been revoked."""

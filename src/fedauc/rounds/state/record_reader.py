@@ -19,9 +19,8 @@ from fedauc.protocol.operator_messages import Job, MemberFinding, Promotion, Ver
 from fedauc.protocol.stored_model import Lineage, StoredModel
 from fedauc.replication.contract.interface import ReplicatedLog
 from fedauc.rounds.state.job_margin import describe_margin
-from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.model_state import ModelState, is_job_loadable
 from fedauc.rounds.state.records import (
-    FIRST_NATIVE_FORMAT_VERSION,
     RECORD_FORMAT_VERSION,
     ChunkStored,
     DecodedRecord,
@@ -70,8 +69,8 @@ class RecordReader:
         return self._read_typed_record(job.start_index, JobDescription)
 
     def read_job(self, job: Job) -> JobStarted:
-        """Raises `TrainingError` for a job of an earlier record format."""
-        if job.format_version < FIRST_NATIVE_FORMAT_VERSION:
+        """Raises `TrainingError` unless `is_job_loadable`."""
+        if not is_job_loadable(job):
             raise TrainingError(
                 f"fedauc was upgraded during the job, from record format {job.format_version} to "
                 f"{RECORD_FORMAT_VERSION}; its committed versions remain; submit it again"

@@ -30,7 +30,7 @@ from fedauc.rounds.state import compatibility as archived
 from fedauc.screening.interface import Finding
 from fedauc.training.contract.interface import Snapshot, TrainingPlan
 
-RECORD_FORMAT_VERSION = 5
+RECORD_FORMAT_VERSION = 6
 FIRST_NATIVE_FORMAT_VERSION = 3  # Later formats only add fields, so the same structs decode them.
 FIRST_BOOSTING_FORMAT_VERSION = 4
 GENESIS_DIGEST = bytes(32)

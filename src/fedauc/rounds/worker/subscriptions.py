@@ -16,7 +16,7 @@ import msgspec
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.protocol.compressed_spec import compress_spec
 from fedauc.protocol.data_report import DataReport
-from fedauc.protocol.features import list_required_features
+from fedauc.protocol.features import MEMBER_FEATURES
 from fedauc.protocol.member_messages import (
     MAX_UNANSWERED_UPDATES,
     Assignment,
@@ -51,8 +51,6 @@ from fedauc.rounds.worker.shard import HeldUpdate, Shard
 from fedauc.training.contract.interface import Engine
 from fedauc.training.contract.masked_payload import KeyTagError
 from fedauc.training.contract.payload import MalformedUpdateError
-from fedauc.training.contract.rotation import IGNORABLE_PLAN_FIELDS
-from fedauc.wire import encode_instruction
 
 
 class Subscriptions:
@@ -344,10 +342,10 @@ class Subscriptions:
             job.job_name,
             job.label,
             self._compressed_spec[1],
-            encode_instruction(plan, IGNORABLE_PLAN_FIELDS),
+            msgspec.msgpack.encode(plan),
             # The plan's secret derives from `attempt_id`.
             blake2s(job.plan.secret).hexdigest()[:32] if job.plan.secret else job.attempt_id,
-            list_required_features(plan, job.feature_spec),
+            MEMBER_FEATURES,
         )
 
 

@@ -28,7 +28,7 @@ from fedauc.simulation.attacks.coalition_rows import CoalitionRows
 from fedauc.simulation.ceilings import compute_row_ceilings
 from fedauc.training.contract.broadcast import Broadcast, decode_broadcast
 from fedauc.training.contract.interface import MemberPlan
-from fedauc.training.member.local import create_local_trainer
+from fedauc.training.local import create_local_trainer
 
 SAMPLED_MEMBER_COUNT = 128  # Per class, drawn with replacement in proportion to their rows.
 SAMPLE_ROWS_PER_MEMBER = 256

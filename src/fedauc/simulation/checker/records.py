@@ -2,7 +2,7 @@
 
 import msgspec
 
-RECORD_FORMAT_VERSION = 5
+RECORD_FORMAT_VERSION = 6
 DEFAULT_MODEL = "default"
 GENESIS_DIGEST = bytes(32)
 

@@ -12,7 +12,7 @@ from fedauc.simulation.checker.sum_noise import decode_row_deviations
 
 ROTATION_PERIOD = 3
 MAX_TERM_SHARE = 0.0015
-WEIGHT_FACTORS = {"NetworkBroadcast": ROTATION_PERIOD, "BoostingBroadcast": 1}
+WEIGHT_FACTORS = {"network": ROTATION_PERIOD, "counting": 1, "rules": 1}
 
 
 class _Rotation(msgspec.Struct):
@@ -23,7 +23,7 @@ class _Rotation(msgspec.Struct):
 
 
 class _Broadcast(msgspec.Struct):
-    type: str
+    kind: str
     round_index: int
     rotation: _Rotation = msgspec.field(default_factory=_Rotation)
 
@@ -35,7 +35,7 @@ class RotationChecker:
         indexes = (index.to_bytes(4, "little") for index in range(len(row_ceilings)))
         self._keys = [blake2s(index, key=secret, digest_size=16).digest() for index in indexes]
         self._ceilings = np.array([item or (np.inf, np.inf) for item in row_ceilings], float)
-        self._limits: dict[tuple[str, int], int] = {}  # The first positive, by stage and class.
+        self._limits: dict[tuple[bool, int], int] = {}  # The first positive, by stage and class.
 
     def compute_weight_factors(self, broadcast: bytes) -> NDArray[np.int64]:
         """Return [member_count, 2]."""
@@ -80,10 +80,10 @@ class RotationChecker:
         for index in np.flatnonzero(limits).tolist():
             if is_waiting_round:
                 return "rotates terms in a waiting round"
-            first_limit = self._limits.setdefault((decoded.type, index), limits[index])
+            first_limit = self._limits.setdefault((decoded.kind == "network", index), limits[index])
             if limits[index] != first_limit or first_limit > MAX_TERM_SHARE * totals[index]:
                 return f"has the ceiling limits {limits}"
             is_noisy = decode_row_deviations(broadcast)[index] > 0
-            if factor != WEIGHT_FACTORS[decoded.type] or (is_noisy and factor > 1):
+            if factor != WEIGHT_FACTORS[decoded.kind] or (is_noisy and factor > 1):
                 return f"has the weight factor {factor} in class {index}"
         return None

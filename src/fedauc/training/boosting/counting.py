@@ -30,8 +30,6 @@ class CountingSchedule(msgspec.Struct):
     is_postponed: bool = False  # Whether the next round counts no fold.
     has_closed_round: bool = False
     incomplete_round_count: int = 0  # Consecutive repetitions of a lost sum that stayed closed.
-    # False in a state of 0.5.0, whose leader may have opened the next sum without announcing it.
-    has_announcements: bool = False
 
     def must_close(self, participation: Participation, member_indexes: NDArray[np.int64]) -> bool:
         """Return whether the sum of `member_indexes` is to stay closed."""
@@ -45,7 +43,7 @@ class CountingSchedule(msgspec.Struct):
         """Return whether to skip the counting round's fold."""
         round_count = (self.incomplete_round_count + 1) * is_failed_repetition
         self.incomplete_round_count = round_count % MAX_INCOMPLETE_ROUND_COUNT
-        return round_count == MAX_INCOMPLETE_ROUND_COUNT or not self.has_announcements
+        return round_count == MAX_INCOMPLETE_ROUND_COUNT
 
     def record_round(
         self, participation: Participation, is_waiting_round: bool, is_closed: bool = False
@@ -62,4 +60,4 @@ class CountingSchedule(msgspec.Struct):
 
 
 def create_counting_schedule(round_limit: int) -> CountingSchedule:
-    return CountingSchedule(min(round_limit, MAX_STAGE_LENGTH), has_announcements=True)
+    return CountingSchedule(min(round_limit, MAX_STAGE_LENGTH))

@@ -25,7 +25,6 @@ from fedauc.training.boosting.vectors import (
 from fedauc.training.contract.boosting_broadcast import BoostingBroadcast
 from fedauc.training.contract.histogram_noise import HistogramNoise, count_useful_rows, create_noise
 from fedauc.training.contract.interface import TrainingPlan
-from fedauc.training.contract.rotation import IGNORABLE_FIELDS
 from fedauc.training.holdout.chunks import ClassRows
 from fedauc.training.leader.participation import Participation
 from fedauc.training.leader.planner import MAX_SCORE_QUANTILES, MAX_SUM_NORM_RATIO
@@ -64,11 +63,12 @@ class PreparedHistograms(NamedTuple):
         broadcast = self.problem.broadcast
         noise = broadcast.sum_noise
         return SumRules(
+            broadcast.kind,
             broadcast.class_totals,
             broadcast.batch_limits,
             noise.compute_unit_deviations() if noise else np.zeros(2),
             self.problem.request.tables,
-            (True, True),
+            broadcast.row_sensitivities,
             broadcast.round_index,
             broadcast.rotation,
         )
@@ -162,6 +162,7 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
             self.count_sampled_rows(),
         )
         return BoostingBroadcast(
+            "rules" if request.fold_index is None else "counting",
             round_index,
             (fraud_total, legitimate_total),
             self.compute_batch_limits(),
@@ -169,7 +170,6 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
             noise,
             encode_request(request),
             rotation,
-            IGNORABLE_FIELDS if rotation else (),
         )
 
     def prepare_round(

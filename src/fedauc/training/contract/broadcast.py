@@ -1,7 +1,6 @@
 """What every member receives for a version. It holds aggregates only, never a member's scores."""
 
 import math
-import struct
 from functools import lru_cache
 from typing import Any, NamedTuple
 
@@ -18,15 +17,13 @@ from fedauc.algorithms.scores import GRID
 from fedauc.algorithms.working_set import restrict_model
 from fedauc.training.contract.imputation import Imputation
 from fedauc.training.contract.interface import TrainingError
-from fedauc.training.contract.rotation import IGNORABLE_FIELDS, Rotation
+from fedauc.training.contract.rotation import Rotation
 from fedauc.training.contract.sum_noise import SumNoise
 from fedauc.wire import decode_strictly
 
 # Weights are rounded to this share of their scale, which nearly halves a broadcast. The error is
 # far below the training noise (journal/decisions/upload-size.md).
 WEIGHT_STEP_RATIO = 0.04
-_FORMAT_4_HEADER = struct.Struct("<II2df")  # Format, round index, class totals, dropout.
-_FORMAT_4_PREFIX = (4).to_bytes(4, "little")
 
 
 class Broadcast(NamedTuple):
@@ -44,6 +41,17 @@ class Broadcast(NamedTuple):
     imputation: Imputation | None = None  # None unless a member must impute optional columns.
     rotation: Rotation | None = None  # None if the job has too few members for one.
 
+    @property
+    def max_scores(self) -> tuple[float, float]:
+        return self.max_fraud_score, self.max_legitimate_score
+
+    @property
+    def row_sensitivities(self) -> tuple[float, float]:
+        """In the norm of `SumNoise.metric`. The rows of a large sum are not clipped."""
+        if not (noise := self.sum_noise):
+            return math.inf, math.inf
+        return noise.compute_max_norm(0) or math.inf, noise.compute_max_norm(1) or math.inf
+
     def compute_class_table(self, class_index: int) -> FloatArray:
         """Return the loss coefficients that the class's gradient uses."""
         if self.sum_noise:
@@ -55,7 +63,7 @@ class Broadcast(NamedTuple):
         return restrict_model(full_model, self.terms)
 
 
-class _EncodedBroadcast(msgspec.Struct, tag="NetworkBroadcast", omit_defaults=True):
+class _EncodedBroadcast(msgspec.Struct, tag_field="kind", tag="network", omit_defaults=True):
     """A member refuses a field that it does not know, because that may be a privacy rule."""
 
     round_index: int
@@ -73,24 +81,12 @@ class _EncodedBroadcast(msgspec.Struct, tag="NetworkBroadcast", omit_defaults=Tr
     batch_limits: tuple[int, int] = (0, 0)
     imputation: Imputation | None = None
     rotation: Rotation | None = None
-    ignorable_fields: tuple[str, ...] = ()
-
-
-class _Envelope(msgspec.Struct):
-    type: str
-
-
-def is_boosting_broadcast(data: bytes) -> bool:
-    """`data` is a snapshot's broadcast, or the input of `LocalTrainer.compute_update`."""
-    if data.startswith(_FORMAT_4_PREFIX):
-        return False
-    return msgspec.msgpack.decode(data, type=_Envelope).type != "NetworkBroadcast"
 
 
 def encode_broadcast(broadcast: Broadcast) -> bytes:
     (columns, factor), input_deviations, dropout = broadcast.noise
     weight_step, weight_codes = _round_weights(broadcast.weights, len(input_deviations))
-    terms, max_scores = broadcast.terms, (broadcast.max_fraud_score, broadcast.max_legitimate_score)
+    terms = broadcast.terms
     encoded = _EncodedBroadcast(
         round_index=broadcast.round_index,
         class_totals=(float(broadcast.class_totals[0]), float(broadcast.class_totals[1])),
@@ -102,12 +98,11 @@ def encode_broadcast(broadcast: Broadcast) -> bytes:
         correlated_columns=columns.tobytes(),
         correlation_triangle=factor[np.tril_indices(len(columns))].astype(bfloat16).tobytes(),
         term_bits=None if terms is None else np.packbits(np.bincount(terms)).tobytes(),
-        max_scores=tuple(np.array(max_scores, np.float32).tolist()),
+        max_scores=tuple(np.array(broadcast.max_scores, np.float32).tolist()),
         sum_noise=broadcast.sum_noise,
         batch_limits=broadcast.batch_limits,
         imputation=broadcast.imputation,
         rotation=broadcast.rotation,
-        ignorable_fields=IGNORABLE_FIELDS if broadcast.rotation else (),
     )
     return msgspec.msgpack.encode(encoded)
 
@@ -115,8 +110,7 @@ def encode_broadcast(broadcast: Broadcast) -> bytes:
 @lru_cache(maxsize=2)  # Many simulated members share a process.
 def decode_broadcast(data: bytes) -> Broadcast:
     """Return a `Broadcast` whose tables and weights are read-only."""
-    is_format_4 = data.startswith(_FORMAT_4_PREFIX)
-    encoded = _convert_format_4(data) if is_format_4 else decode_strictly(data, _EncodedBroadcast)
+    encoded = decode_strictly(data, _EncodedBroadcast)
     weights = _decode_weights(encoded.weight_step, encoded.weight_planes)
     weights.flags.writeable = False
     columns = np.frombuffer(encoded.correlated_columns, np.uint16)
@@ -144,17 +138,6 @@ def decode_broadcast(data: bytes) -> Broadcast:
         encoded.imputation,
         encoded.rotation,
     )
-
-
-def _convert_format_4(data: bytes) -> _EncodedBroadcast:
-    """A job that fedauc 0.4 started resumes with a stored broadcast of positional fields."""
-    _, round_index, *class_totals, dropout = _FORMAT_4_HEADER.unpack_from(data)
-    tables, weights, *fields, scores, noise = msgspec.msgpack.decode(data[_FORMAT_4_HEADER.size :])
-    values = [round_index, class_totals, dropout, tables, *weights, *fields[:4]]
-    values.append(struct.unpack("<2f", scores))
-    values.append(noise and dict(zip(SumNoise.__struct_fields__, noise, strict=False)))
-    names = _EncodedBroadcast.__struct_fields__
-    return msgspec.convert(dict(zip(names, values + fields[4:], strict=False)), _EncodedBroadcast)
 
 
 def _round_weights(weights: FloatArray, input_width: int) -> tuple[float, NDArray[np.int16]]:

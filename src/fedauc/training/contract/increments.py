@@ -16,8 +16,8 @@ class Increment(msgspec.Struct, frozen=True):
     weights: bytes = b""  # In the first increment only: those of the network.
 
 
-class JoinedBroadcast(msgspec.Struct, frozen=True, tag=True):
-    """A boosting round's broadcast with everything that a member's trainer needs for it."""
+class JoinedBroadcast(msgspec.Struct, frozen=True):
+    """A round's broadcast with everything that a member's trainer needs for it."""
 
     broadcast: memoryview
     increments: list[memoryview]

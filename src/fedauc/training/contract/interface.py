@@ -1,13 +1,13 @@
 """The boundary between the round state machine and the learning code.
 
-    Trainer.create_problem         leader    the base version -> curvature
+    Trainer.start_round            leader    the base version -> curvature
     Trainer.prepare_round          leader    curvature, reference gradients -> screening vectors
     LocalTrainer.compute_update    member    broadcast -> update, which its session masks
     Trainer.plan_sum               leader    summaries -> the sum's terms, a screening request
     Engine.screen_products         screener  request, products -> multipliers
     Trainer.apply_step             leader    the opened sum -> weights
     Evaluator.score_holdout        worker    weights -> held-out scores
-    Trainer.create_snapshot        leader    the learning state of the new version
+    Trainer.finish_round           leader    the learning state of the new version
 
 Only the `Evaluator` and `Engine.compute_metrics` see report labels. A member is identified by
 its roster index. Wherever a value is given per class, fraud (positive) comes first.
@@ -15,7 +15,7 @@ its roster index. Wherever a value is given per class, fraud (positive) comes fi
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cached_property
-from typing import Any, NamedTuple, Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -54,7 +54,7 @@ class TrainingPlan(msgspec.Struct, frozen=True, dict=True):
     optional_inputs: tuple[OptionalInputs, ...] = ()
     feature_inputs: tuple[FeatureInputs, ...] = ()  # The features that rules may read.
     trained_job_ids: list[int] | None = None  # By member index; see `MemberPlan.trained_job_id`.
-    secret: bytes = b""  # No member learns it. A job that 0.5.0 started has none.
+    secret: bytes = b""  # No member learns it.
 
     @cached_property  # Summing for each member's plan would take quadratic time.
     def ceiling_totals(self) -> tuple[int, int]:
@@ -76,6 +76,11 @@ class MemberPlan(msgspec.Struct, frozen=True):
     # Set in an evaluation: the last job in which the member may have trained the version, or 0.
     trained_job_id: int | None = None
     rotation_key: bytes | None = None  # Decrypts this member's bit of `Rotation.exempt_bits`.
+
+    @property
+    def first_kind(self) -> str:
+        """The kind of round for which the member loads its rows."""
+        return "network" if self.trained_job_id is None else "evaluation"
 
 
 class Validation(msgspec.Struct, frozen=True, kw_only=True):
@@ -121,6 +126,15 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     has_uncovered_majority: bool = False  # See `Decision`.
 
 
+class BaseVersion(NamedTuple):
+    """The learning state from which a `Trainer` continues."""
+
+    version: int
+    snapshot: Snapshot
+    pool: Mapping[int, bytes]  # The `pool_entries` of each of `snapshot.pool_versions`.
+    increments: Increments = ()  # All of the version's.
+
+
 class LocalTrainer(Protocol):
     def compute_update(self, broadcast: bytes, base_version: int) -> LocalUpdate:
         """Return the update for the model in `broadcast`."""
@@ -160,35 +174,32 @@ class ProposedModel(Protocol):
 
 
 class Trainer(Protocol):
-    """Computes one version per sequence of the phases below. `generator` must be secret.
+    """Computes one version per sequence of the phases below, and holds their values meanwhile.
 
-    Each phase returns an immutable value, which the later phases of the same round take. Its type
-    belongs to the implementation, apart from the fields of the three protocols above.
+    `generator` must be secret. A subclass may inherit the first two methods.
     """
 
     def create_reference_tasks(self, max_task_count: int) -> list[bytes]:
-        """Optional. Return the inputs of the function from `Engine.create_reference_runner`."""
+        """Return the inputs of the function from `Engine.create_reference_runner`."""
+        return []
 
     def create_candidate_request(self, worker_count: int) -> bytes:
-        """Optional. Unless it is empty, `create_problem` takes every worker's result."""
+        """Unless the result is empty, `start_round` takes every worker's answer."""
+        return b""
 
-    def create_problem(self, candidate_results: Sequence[bytes] = ()) -> Any:
+    def start_round(self, candidate_results: Sequence[bytes] = ()) -> None:
         """Do the work that needs neither an update nor a reference gradient."""
 
     def prepare_round(
-        self,
-        problem: Any,
-        generator: np.random.Generator,
-        reference_results: Sequence[bytes] = (),
+        self, generator: np.random.Generator, reference_results: Sequence[bytes] = ()
     ) -> PreparedVectors:
         """Create the screening vectors. Run the reference tasks unless they have results."""
 
-    def prepare_step(self, problem: Any) -> Any:
+    def prepare_step(self) -> None:
         """Do the part of the step that needs no sum. It may run beside `plan_sum`."""
 
     def plan_sum(
         self,
-        prepared: Any,
         summaries: Summaries,
         key_indexes: NDArray[np.int64],
         has_screener: bool,
@@ -196,11 +207,14 @@ class Trainer(Protocol):
     ) -> ScreeningPlan:
         """Return the sum's plan, and the request for `Engine.screen_products`."""
 
-    def apply_step(self, planned: Any, prepared_step: Any, opened: OpenedSum) -> ProposedModel:
+    def apply_step(self, opened: OpenedSum) -> ProposedModel:
         """Apply the optimizer. The weights are finite, but `Snapshot.weights` may still differ."""
 
-    def create_snapshot(self, step: Any) -> Snapshot:
-        """Validate the step and update the pool and the tables while the weights are evaluated."""
+    def finish_round(self) -> tuple[Snapshot, "Trainer"]:
+        """Validate the step and update the pool and the tables while the weights are evaluated.
+
+        Also return the trainer of the next round, which is another one if a stage has ended.
+        """
 
 
 class Evaluator(Protocol):

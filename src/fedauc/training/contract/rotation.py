@@ -18,8 +18,6 @@ from fedauc.training.contract.interface import MemberPlan
 
 # With more, screening would need over five rounds to name a member with rotated terms.
 ROTATION_PERIOD = 3
-# A member that ignores the rotation does not announce it, and so stays exempt.
-IGNORABLE_FIELDS, IGNORABLE_PLAN_FIELDS = ("rotation",), ("rotation_key",)
 
 
 class Rotation(msgspec.Struct, frozen=True):

@@ -30,7 +30,7 @@ from fedauc.training.leader.planner import ClassGradients
 from fedauc.training.leader.problem import RoundProblem, create_round_problem
 from fedauc.training.leader.reference import SHARD_BATCH_ROWS, SHARD_COUNT, CoordinatorRows
 from fedauc.training.leader.term_selection import get_wide_network
-from fedauc.training.member.local import compute_class_gradient
+from fedauc.training.member.network import compute_class_gradient
 
 FRAUD_ROWS_PER_STEP = 1200  # Of one batch of the step rows.
 

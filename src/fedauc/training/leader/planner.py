@@ -25,7 +25,7 @@ from fedauc.training.leader.problem import RoundProblem
 from fedauc.training.leader.reference import CoordinatorRows, ReferenceGradients
 from fedauc.training.leader.rotation_planner import NETWORK_POLICY
 from fedauc.training.leader.sum_planner import PlannedSum, PlannerState, SumPlanner, SumRules
-from fedauc.training.member.local import compute_class_gradient
+from fedauc.training.member.network import compute_class_gradient
 
 MAX_SUM_NORM_RATIO = 4  # Of an honest aggregate to the gradient of the probe rows.
 # By class. A member's highest score belongs to one row in most rounds, which noise alone does not
@@ -44,11 +44,12 @@ class PreparedRound(NamedTuple):
         broadcast = self.problem.broadcast
         noise = broadcast.sum_noise
         return SumRules(
+            "network",
             broadcast.class_totals,
             broadcast.batch_limits,
             noise.compute_unit_deviations() if noise else np.zeros(2),
             np.array([broadcast.compute_class_table(index) for index in range(2)]),
-            tuple(map(bool, noise.classes if noise else ())),
+            broadcast.row_sensitivities,
             broadcast.round_index,
             broadcast.rotation,
         )

@@ -17,7 +17,7 @@ from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.holdout.candidates import SegmentSizes, create_row_order, list_segment_sizes
 from fedauc.training.holdout.chunks import ClassRows, Part, decode_part, get_chunk_part
 from fedauc.training.member.hard_negatives import estimate_row_weights
-from fedauc.training.member.local import ClassBatch, compute_class_gradients
+from fedauc.training.member.network import ClassBatch, compute_class_gradients
 
 SHARD_COUNT = 16
 SHARD_BATCH_ROWS = 256, 512  # Per class and round.

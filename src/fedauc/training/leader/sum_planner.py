@@ -58,11 +58,12 @@ class PlannerState(msgspec.Struct):
 class SumRules(NamedTuple):
     """What the round's broadcast required of each update, by class."""
 
+    kind: str
     class_totals: tuple[float, float]
     batch_limits: tuple[int, int]
     unit_deviations: NDArray[np.float64]  # See `add_noise_terms`.
     tables: FloatArray  # The loss coefficients that the members applied.
-    is_clipped: tuple[bool, ...]  # See `RoundUpdates`.
+    row_sensitivities: tuple[float, float]  # See `Request`.
     round_index: int
     rotation: Rotation | None
 
@@ -242,8 +243,9 @@ class SumPlanner(ABC, Generic[Prepared]):
             plan.group_indexes,
             rules.tables,
             is_degraded=not has_screener,
-            is_clipped=rules.is_clipped,
+            is_clipped=tuple(np.isfinite(rules.row_sensitivities).tolist()),
             is_skipped=is_skipped,
+            kind=rules.kind,
         )
         scales = np.array(prepared.vectors.scales)[:, None]
         vectors = np.divide(prepared.vectors.get_matrix(), scales, dtype=np.float32)

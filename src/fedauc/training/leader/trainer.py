@@ -4,7 +4,7 @@ Everything that a later round depends on is in the snapshot, except the secret r
 Nothing here sees a report row.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -20,7 +20,13 @@ from fedauc.algorithms.working_set import WorkingSet, get_basis_network
 from fedauc.masking.summaries import Summaries
 from fedauc.training.contract.broadcast import Broadcast, decode_broadcast, encode_broadcast
 from fedauc.training.contract.increments import Increments
-from fedauc.training.contract.interface import OpenedSum, Snapshot, TrainingError, TrainingPlan
+from fedauc.training.contract.interface import (
+    BaseVersion,
+    OpenedSum,
+    Snapshot,
+    Trainer,
+    TrainingPlan,
+)
 from fedauc.training.holdout.candidates import create_candidate_request
 from fedauc.training.leader.learner import Learner, LearnerState, StepSolver
 from fedauc.training.leader.planner import PreparedRound, RoundPlanner
@@ -36,17 +42,13 @@ from fedauc.training.leader.sum_planner import PlannedSum, PlannerState, Screene
 from fedauc.training.leader.term_selection import SelectorState, TermSelector, get_wide_network
 from fedauc.training.member.hard_negatives import SAMPLE_FRACTION
 
-FORMAT_VERSION = 5
-MIN_FORMAT_VERSION = 4  # It lacks only fields that have defaults.
+FORMAT_VERSION = 6
 
 
-class _StateHeader(msgspec.Struct):
-    format_version: int
-
-
-class TrainerState(_StateHeader):
+class TrainerState(msgspec.Struct):
     """The content of `Snapshot.state`, which is compressed: most of a wide model is 0."""
 
+    format_version: int
     learner: LearnerState
     selector: SelectorState
     planner: PlannerState = msgspec.field(default_factory=PlannerState)
@@ -67,17 +69,17 @@ class ProposedStep(NamedTuple):
 
 
 def decode_trainer_state(data: bytes) -> TrainerState:
-    data = zstandard.decompress(data)
-    format_version = msgspec.msgpack.decode(data, type=_StateHeader).format_version
-    if not MIN_FORMAT_VERSION <= format_version <= FORMAT_VERSION:
-        raise TrainingError(
-            f"the cluster was upgraded during the job: its state has format {format_version}, "
-            f"not {FORMAT_VERSION}; submit it again"
-        )
-    return msgspec.msgpack.decode(data, type=TrainerState)
+    return msgspec.msgpack.decode(zstandard.decompress(data), type=TrainerState)
 
 
-class RoundTrainer:
+class RoundTrainer(Trainer):
+    # Those of the open round, in the order of its phases:
+    _problem: RoundProblem
+    _prepared: PreparedRound
+    _prepared_step: PreparedStep
+    _planned: PlannedSum[PreparedRound]
+    _proposed: ProposedStep
+
     def __init__(
         self,
         plan: TrainingPlan,
@@ -87,7 +89,10 @@ class RoundTrainer:
         weights: bytes,
         state: TrainerState,
         pool: Mapping[int, bytes],
+        start_next_stage: Callable[[BaseVersion], tuple[Snapshot, Trainer]] | None = None,
     ) -> None:
+        """`start_next_stage` receives the version that would otherwise end the job."""
+        self._pool, self._start_next_stage = dict(pool), start_next_stage
         self._plan, self._model, self._rows, self._version = plan, model, rows, version
         self._planner = RoundPlanner(plan, model, rows, state.planner)
         self._learner = Learner(plan, model, rows, weights, state.learner, pool)
@@ -119,8 +124,8 @@ class RoundTrainer:
         iterate = self._learner.optimizer_state.iterate
         return create_candidate_request(self._rows.segment_sizes, broadcast, iterate, worker_count)
 
-    def create_problem(self, candidate_results: Sequence[bytes] = ()) -> RoundProblem:
-        return create_round_problem(
+    def start_round(self, candidate_results: Sequence[bytes] = ()) -> None:
+        self._problem = create_round_problem(
             decode_broadcast(self._encode_broadcast()),
             self._working_set,
             self._learner.optimizer_state.iterate,
@@ -132,36 +137,46 @@ class RoundTrainer:
         )
 
     def prepare_round(
-        self,
-        problem: RoundProblem,
-        generator: np.random.Generator,
-        reference_results: Sequence[bytes] = (),
+        self, generator: np.random.Generator, reference_results: Sequence[bytes] = ()
     ) -> PreparedRound:
         results = reference_results or [
             run_reference_task(self._model, task) for task in self.create_reference_tasks(1)
         ]
         reference = combine_reference_results(results) if results else None
-        return self._planner.prepare_round(problem, reference, generator)
+        self._prepared = self._planner.prepare_round(self._problem, reference, generator)
+        return self._prepared
 
-    def prepare_step(self, problem: RoundProblem) -> PreparedStep:
-        term_test = None
+    def prepare_step(self) -> None:
+        problem, term_test = self._problem, None
         if self._selector and (network := get_basis_network(problem.working_set.model)):
             term_test = TermTest(network, problem.broadcast.weights, problem.local)
-        return PreparedStep(self._learner.prepare_step(problem), term_test)
+        self._prepared_step = PreparedStep(self._learner.prepare_step(problem), term_test)
 
     def plan_sum(
         self,
-        prepared: PreparedRound,
         summaries: Summaries,
         key_indexes: NDArray[np.int64],
         has_screener: bool,
         generator: np.random.Generator,
     ) -> PlannedSum[PreparedRound]:
-        return self._planner.plan_sum(
-            prepared, summaries, key_indexes, has_screener, generator, self._is_waiting_round()
-        )
+        arguments = self._prepared, summaries, key_indexes, has_screener, generator
+        self._planned = self._planner.plan_sum(*arguments, self._is_waiting_round())
+        return self._planned
 
-    def apply_step(
+    def apply_step(self, opened: OpenedSum) -> ProposedStep:
+        self._proposed = self._compute_step(self._planned, self._prepared_step, opened)
+        return self._proposed
+
+    def finish_round(self) -> tuple[Snapshot, Trainer]:
+        snapshot = self._create_snapshot(self._proposed)
+        if not snapshot.is_repeated:
+            pool = self._pool | {self._version: snapshot.pool_entries}
+            self._pool = {version: pool[version] for version in snapshot.pool_versions}
+        if snapshot.is_final and self._start_next_stage:
+            return self._start_next_stage(BaseVersion(self._version, snapshot, self._pool))
+        return snapshot, self
+
+    def _compute_step(
         self, planned: PlannedSum[PreparedRound], prepared_step: PreparedStep, opened: OpenedSum
     ) -> ProposedStep:
         learner, problem = self._learner, planned.prepared.problem
@@ -186,7 +201,7 @@ class RoundTrainer:
         state = learner.optimizer.map_state(state, problem.working_set.expand_coordinates)
         return ProposedStep(screened, state, state.average.tobytes())
 
-    def create_snapshot(self, step: ProposedStep) -> Snapshot:
+    def _create_snapshot(self, step: ProposedStep) -> Snapshot:
         screened = step.screened
         self._learner.record_absent_members(self._planner.participation.list_absent_members())
         if screened.is_deferred and step.state is None and self._learner.schedule.repeat_round():
