@@ -89,7 +89,7 @@ class EvaluationWorkload(SystemWorkload):
     def _compute_update(
         self, compute_gradients: ComputeUpdate, assignment: Assignment, model: RoundModel
     ) -> LocalUpdate:
-        if "evaluation" not in assignment.required_features:
+        if assignment.plan.first_kind != "evaluation":
             return compute_gradients(assignment, model)
         index = assignment.plan.member_index
         row_counts = self._consortium.enrollments[index].row_ceilings
