@@ -1,14 +1,10 @@
 import numpy as np
 import pytest
 
-from fedauc.algorithms.factory import create_model, transfer_weights
+from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import MAX_PARAMETER_COUNT, ModelError, ModelSettings
-from fedauc.algorithms.network import list_continuous_inputs
 from fedauc.data.features.spec import (
     MAX_INPUT_WIDTH,
-    CategoricalFeature,
-    FeatureSpec,
-    NumericFeature,
 )
 from fedauc.protocol.member_messages import MAX_UPDATE_BYTES
 
@@ -56,24 +52,3 @@ def test_jacobian_products_match_finite_differences(hidden_sizes):
 def test_default_network_fits_the_widest_table():
     model = create_model(ModelSettings(hidden_sizes=None), MAX_INPUT_WIDTH, range(MAX_INPUT_WIDTH))
     assert model.parameter_count <= MAX_PARAMETER_COUNT
-
-
-@pytest.mark.parametrize("hidden_sizes", [None, (5, 4)])
-def test_transferred_weights_keep_the_scores_with_new_and_dropped_inputs(hidden_sizes):
-    amount, age = (NumericFeature(name, (0, 1, 2), (-1, 0, 1)) for name in ("amount", "age"))
-    old_spec = FeatureSpec((amount, CategoricalFeature("country", ("a", "b", "c"))))
-    new_spec = FeatureSpec((age, CategoricalFeature("country", ("c", "d", "a")), amount))
-    settings, generator = ModelSettings(hidden_sizes=hidden_sizes), np.random.default_rng(0)
-    old, new = (
-        create_model(settings, spec.input_width, list_continuous_inputs(spec))
-        for spec in (old_spec, new_spec)
-    )
-    weights = generator.standard_normal(old.parameter_count, np.float32)
-    transferred = transfer_weights(settings, old_spec, new_spec, weights.tobytes())
-    new_rows = generator.standard_normal((20, 5), np.float32)
-    old_rows = new_rows[:, [4, 3, 0, 1]] * np.float32([1, 1, 0, 1])
-    np.testing.assert_allclose(
-        new.compute_scores(np.frombuffer(transferred, np.float32), new_rows),
-        old.compute_scores(weights, old_rows),
-        atol=1e-4,
-    )

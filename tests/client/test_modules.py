@@ -179,7 +179,8 @@ def test_row_norms_are_right_if_a_layer_has_no_gradient(install_network, names, 
 
 def test_module_that_would_lose_its_rare_values_starts_cold(tmp_path):
     names = list_shops(300)
-    path = write_parquet(tmp_path / "holdout.parquet", create_shop_table(names + ["Hall"] * 100))
+    rows = create_shop_table(names + ["Hall"] * 100).drop_columns("amount")
+    path = write_parquet(tmp_path / "holdout.parquet", rows)
     feature = CategoricalFeature("merchant", (*names[:9], "Mall"), (*names[9:300], "Hall"))
     parent = create_basis_model(FeatureSpec((feature,)), module=MODULE)
     job = JobSpec(holdout=str(path), warm_start_version="latest", has_immutable_rows=True)
@@ -191,8 +192,6 @@ def test_module_that_would_lose_its_rare_values_starts_cold(tmp_path):
     table = read_job_table(job, parent, None)
     assert table.parent is None and "Shop" not in repr(table.holdout.spec.features)
     assert "rare values of column 'merchant'" in table.findings[0].text
-    with pytest.raises(FedaucError, match=r"which features\.public lacks"):
-        read_job_table(replace(job, warm_start_version=parent.version), parent, None)
 
 
 def test_export_accepts_python_arithmetic_on_a_constant_size(tmp_path, install_network):

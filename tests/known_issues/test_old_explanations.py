@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.api import Predictor
-from fedauc.data.fitting.spec_fitting import set_lookup_weights
+from fedauc.data.fitting.spec_fitting import remove_lookup_weights
 from testing.random_rules import add_random_rules
 from tests.client.support import create_basis_model
 from tests.data.support import create_merchant_table, fit_holdout
@@ -17,7 +17,7 @@ def test_large_cold_start_of_0_5_0_has_the_reasons_of_a_current_model(tmp_path):
     for seed in range(4):
         table = create_merchant_table(20_000 * seed + np.arange(20_000), seed)
         holdout = fit_holdout(tmp_path, table)
-        spec = set_lookup_weights(holdout.batches, holdout.spec, False)
+        spec = remove_lookup_weights(holdout.batches, holdout.spec)
         model = add_random_rules(create_basis_model(spec), table, 100, seed)
         old_model = replace(model, feature_spec=replace(spec, statistics=holdout.spec.statistics))
         expected, actual = (

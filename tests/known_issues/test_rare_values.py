@@ -1,4 +1,4 @@
-"""The values that a hash of their text does not keep apart, or that lose a weight."""
+"""The values that a hash of their text does not keep apart."""
 
 import numpy as np
 import pyarrow as pa
@@ -7,53 +7,18 @@ import pytest
 from fedauc.api import predict_table
 from fedauc.data.features.spec import CategoricalFeature, FeatureSpec
 from testing.category_tables import (
-    compute_digests,
     create_shop_table,
     list_shops,
     remove_long_hashes,
-    start_warm,
 )
 from tests.client.support import create_basis_model
 from tests.data.support import fit_holdout
 
 NAMES = list_shops(300)
-TABLE = create_shop_table(NAMES)
-LISTED_SPEC = FeatureSpec(
-    (CategoricalFeature("merchant", ("Mall", *NAMES[:9]), tuple(NAMES[9:300])),)
-)
 
 
 def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def assert_equal_scores(model, parent):
-    np.testing.assert_allclose(predict_table(model, TABLE), predict_table(parent, TABLE), atol=1e-5)
-
-
-@expect_failure("an inherited digest keeps every text that matches it")
-def test_recurring_values_that_share_an_inherited_digest_get_separate_weights(tmp_path):
-    feature = CategoricalFeature("merchant", ("Mall",), compute_digests(["Shop 0"], 8))
-    stores = (f"Store {index}" for index in range(10_000))
-    name = next(text for text in stores if feature.get_matcher().find_index(text) >= 0)
-    table = create_shop_table(["Shop 0", name] * 6 + ["Mall"] * 1000).drop_columns("amount")
-    model = start_warm(tmp_path, create_basis_model(FeatureSpec((feature,))), table)
-    assert (
-        len(set(map(model.feature_spec.features[0].get_matcher().find_index, ["Shop 0", name])))
-        == 2
-    )
-
-
-@expect_failure("a value with an indicator loses its bucket's weight")
-def test_warm_start_keeps_all_scores_of_a_newly_public_column(tmp_path):
-    parent = create_basis_model(fit_holdout(tmp_path, TABLE).spec)
-    assert_equal_scores(start_warm(tmp_path, parent, TABLE, public=("merchant",)), parent)
-
-
-@expect_failure("a bucket cannot inherit the weights of an indicator")
-def test_warm_start_keeps_all_scores_of_a_column_that_is_no_longer_public(tmp_path):
-    parent = create_basis_model(LISTED_SPEC)
-    assert_equal_scores(start_warm(tmp_path, parent, TABLE), parent)
 
 
 @expect_failure("without has_long_hashes, as in stored models, `120` and `201` have one hash")

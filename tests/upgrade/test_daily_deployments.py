@@ -1,10 +1,13 @@
 """Runs this release on deployments that 0.2.0 to 0.4.0 wrote. See write_fixture_0_2_0.py."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from fedauc.api import FedaucError, load_model
-from fedauc.client.jobs.submission import read_job_holdout
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.holdout.reading import read_holdout
 from fedauc.protocol.job import load_job_spec
 from fedauc.training.holdout.parts import compute_report_mask
 from tests.support import wait_until
@@ -39,6 +42,13 @@ def test_stopped_log_verifies(release, tmp_path):
 
 def test_history_is_unchanged(cluster, root):
     support.assert_history_is_unchanged(cluster, root)
+
+
+@pytest.fixture(scope="module")
+def daily_spec(root, release):
+    """0.2.0 listed rare merchants. A later release's digests of them always cause a cold start."""
+    features = FeatureSettings(public=("merchant",) * (release == "0.2.0"))
+    return replace(load_job_spec(root / "job-1.toml"), features=features)
 
 
 def list_member_models(root):
@@ -89,34 +99,45 @@ def test_exported_version_and_old_model_file_give_the_same_scores(cluster, root,
     support.assert_version_exports(cluster, root, version)
 
 
-def test_job_with_another_split_starts_cold_and_compares_no_trained_row(cluster, root):
-    spec = replace(load_job_spec(root / "job-1.toml"), has_immutable_rows=True)
+def test_job_with_another_split_starts_cold_and_compares_no_trained_row(cluster, daily_spec):
+    spec = replace(daily_spec, has_immutable_rows=True)
     parent = cluster.get_model(LAST_VERSION)
-    is_trained = ~compute_report_mask(read_job_holdout(spec, parent), None, False)
-    holdout = read_job_holdout(replace(spec, reference_fraction=0.1), parent, promoted=parent)
+    read_table = partial(
+        read_holdout,
+        spec.holdout,
+        "label",
+        spec.features,
+        parent.feature_spec,
+        has_immutable_rows=True,
+    )
+    is_trained = ~compute_report_mask(read_table(), None, False)
+    holdout = read_table(reference_fraction=0.1, promoted_spec=parent.feature_spec)
     assert "larger reference_fraction" in holdout.warm_start_error
     assert is_trained.any() and not (is_trained & holdout.is_compared).any()
 
 
 @pytest.mark.parametrize(("day", "expected"), [(1, ROLLBACK_VERSION), (4, None)])
 def test_old_job_file_starts_warm_only_on_the_promoted_versions_table(
-    cluster, root, tmp_path, day, expected
+    cluster, daily_spec, release, tmp_path, day, expected
 ):
     write_day(tmp_path, day)
     holdout = str(tmp_path / "data/holdout.parquet")
-    spec = replace(load_job_spec(root / "job-1.toml"), holdout=holdout)
-    assert cluster.check_job(spec).parent_version == expected
+    spec = replace(daily_spec, holdout=holdout)
+    assert cluster.check_job(spec).parent_version == (expected if release == "0.2.0" else None)
 
 
-def test_daily_job_continues_from_the_promoted_version_and_reaches_the_members(cluster, root):
+def test_daily_job_continues_from_the_promoted_version_and_reaches_the_members(
+    cluster, root, daily_spec, release
+):
     holdout = (root / "data/holdout.parquet").read_bytes()
     write_day(root, 4)
-    spec = replace(load_job_spec(root / "job-1.toml"), has_immutable_rows=True)
+    spec = replace(daily_spec, has_immutable_rows=True)
     job = cluster.wait_for_job(cluster.submit_job(spec).job_id)
     (root / "data/holdout.parquet").write_bytes(holdout)
 
-    assert (job.parent_version, job.promotion.is_promoted) == (ROLLBACK_VERSION, True)
-    for summary in cluster.list_versions(job.job_id):
+    assert job.promotion.is_promoted
+    assert job.parent_version == (ROLLBACK_VERSION if release == "0.2.0" else None)
+    for summary in cluster.list_versions(job.job_id)[0 if job.parent_version else -1 :]:
         assert summary.metrics.auc > job.promotion.baseline_auc - 0.01
     for member in cluster.get_job_report(job.job_id).members:
         assert (member.status, sum(member.row_counts)) == ("participated", 2400)

@@ -22,7 +22,7 @@ import pandas as pd
 
 from benchmarks.quality.month.generate import DaySettings, write_day
 from benchmarks.quality.month.metrics import measure_scores
-from fedauc.algorithms.factory import create_spec_model, transfer_weights
+from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.data.features.spec import FeatureSettings, FeatureSpec
@@ -68,7 +68,7 @@ def measure_seed(seed: int) -> list[dict]:
         *_, final = run_rounds(
             poisoned if is_poisoned else consortium,
             settings,
-            initial_weights=parent and transfer_weights(settings.model, parent[0], spec, parent[1]),
+            initial_weights=parent and parent[1],
             outages=dict.fromkeys(absent_indexes, range(settings.get_round_limit())),
             evaluation_interval=settings.get_round_limit(),
         )

@@ -135,13 +135,6 @@ class BasisNetwork(Model):
         linear[:] = generator.normal(0, _INITIAL_OUTPUT_SCALE / len(output) ** 0.5, linear.shape)
         return weights
 
-    def list_source_terms(self, source: "BasisNetwork", source_inputs: Sequence[int]) -> list[int]:
-        """Return each term's index in the embedding of `source`, or -1 if it has none."""
-        source_keys = zip(source.term_inputs.tolist(), source.term_orders.tolist(), strict=True)
-        indexes = {key: index for index, key in enumerate(source_keys)}
-        keys = zip(self.term_inputs.tolist(), self.term_orders.tolist(), strict=True)
-        return [indexes.get((source_inputs[index], order), -1) for index, order in keys]
-
     def compute_scores(self, weights: FloatArray, rows: FloatArray) -> FloatArray:
         return self.bind_weights(weights)(rows)
 

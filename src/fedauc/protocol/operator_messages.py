@@ -47,6 +47,7 @@ class Promotion(msgspec.Struct, frozen=True):
     # Optional columns on which the alerts have never depended. 0.3.0 did not measure that.
     unneeded_columns: list[str] | msgspec.UnsetType = msgspec.UNSET
     chain_baseline_version: int | None = None  # For its warm starts. None selects its last version.
+    is_worse: bool = False  # Not promoted, because it is below that version or the chain baseline.
     # A copy of `outcome` for the JSON output, which has no properties.
     encoded_outcome: str = msgspec.field(default="", name="outcome")
 
@@ -94,6 +95,8 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     request_digest: str = ""
     table_digests: dict[str, str] = {}
     parent_version: int | None = None  # Of a warm start.
+    chain_start_version: int = 0  # The `start_version` of the cold start from which it descends.
+    warm_start_count: int = 0  # Since that job, with this one.
     last_index: int = 0  # The log index of the job's newest record.
     advanced_at: float = 0.0  # When `last_version` was created, or else the job started.
     round_deadline_seconds: float = 0.0  # The job fails this long after `advanced_at`.
@@ -105,6 +108,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     has_member_rows: bool = False  # Members found report rows of it or an ancestor in their files.
     large_holders: dict[str, float] = {}  # Their shares of the fraud rows. Set when the job ends.
     revoked_members: list[str] = []  # Those that were revoked, or left the model, during the job.
+    excluded_members: list[str] = []  # By screening, in its last version. Set when it finishes.
     evaluated_version: int | None = None  # Set if the job is an evaluation, which is a trial.
     evaluation: EvaluationSummary | None = None  # Set when that job finishes.
 
@@ -136,6 +140,7 @@ class ModelSummary(msgspec.Struct, frozen=True):
     has_retrain_failed: bool = False
     fraud_ceiling: int = 0  # The total of the members that `member_count` counts.
     chain_baseline_version: int | None = None  # That of the promoted version: see `ChainBaseline`.
+    cold_start_cause: str = ""  # Why `"latest"` starts cold. It continues "version N ...".
 
 
 class MemberFinding(msgspec.Struct, frozen=True):

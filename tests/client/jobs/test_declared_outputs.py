@@ -7,7 +7,7 @@ import pytest
 from fedauc.algorithms.model import ModelSettings
 from fedauc.client.jobs.declared_outputs import scale_declared_outputs
 from fedauc.client.jobs.submission import read_job_holdout
-from fedauc.data.features.spec import FeatureSettings, FeatureSpec, NumericFeature
+from fedauc.data.features.spec import FeatureSettings, NumericFeature
 from fedauc.protocol.job import JobSpec
 from testing import in_process
 from tests.client.support import create_basis_model
@@ -24,7 +24,9 @@ def test_scale_of_the_outputs_costs_little_auc(tmp_path, monkeypatch):
     def measure_auc(max_output):
         outputs = -max_output, max_output
         spec = tuple(NumericFeature(f"x{i}", (-4, 4), outputs) for i in range(COLUMN_COUNT))
-        spec = scale_declared_outputs(JobSpec(features=FeatureSettings(spec=spec)), None).spec
+        spec = scale_declared_outputs(
+            JobSpec(features=FeatureSettings(spec=spec)), ModelSettings()
+        ).spec
         monkeypatch.setattr(in_process, "FeatureSettings", partial(FeatureSettings, spec=spec))
         return run_job(tmp_path, draw_rows)[-1].metrics.auc
 
@@ -33,11 +35,9 @@ def test_scale_of_the_outputs_costs_little_auc(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize(
     ("declared", "inherited", "expected"),
-    [(SMALL, None, SMALL), (LARGE, None, SCALED), (LARGE, SCALED, SCALED), (LARGE, LARGE, LARGE)],
+    [(SMALL, None, SMALL), (LARGE, None, SCALED), (LARGE, SCALED, SCALED)],
 )
-def test_job_scales_large_outputs_unless_its_parent_has_them(
-    tmp_path, declared, inherited, expected
-):
+def test_job_scales_large_outputs(tmp_path, declared, inherited, expected):
     table = {"amount": np.arange(400.0), "label": np.arange(400) % 2}
     path = write_parquet(tmp_path / "holdout.parquet", table)
     job = JobSpec(
@@ -52,9 +52,5 @@ def test_job_scales_large_outputs_unless_its_parent_has_them(
 
 def test_module_gets_the_declared_outputs():
     model = ModelSettings(module="package:create_network")
-    parent = msgspec.structs.replace(
-        create_basis_model(FeatureSpec((SMALL,))), model_settings=model
-    )
     features = FeatureSettings(spec=(LARGE,))
-    assert scale_declared_outputs(JobSpec(features=features, model=model), None) == features
-    assert scale_declared_outputs(JobSpec(features=features), parent) == features
+    assert scale_declared_outputs(JobSpec(features=features), model) == features

@@ -14,7 +14,6 @@ from fedauc.algorithms.factory import (
     create_spec_model,
     list_used_columns,
     select_default_settings,
-    transfer_weights,
 )
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.algorithms.model import MAX_PARAMETER_COUNT, ModelSettings
@@ -88,16 +87,16 @@ def test_baseline_gives_the_scores_of_a_model_that_uses_only_some_columns(tmp_pa
     pq.write_table(create_table(0), path := tmp_path / "holdout.parquet")
     spec = JobSpec(holdout=str(path), reference_fraction=0)
     holdout = read_job_holdout(spec, None)
-    kept_spec = FeatureSpec(holdout.spec.features[1:])
-    count = create_spec_model(spec.model, kept_spec).parameter_count
-    weights = np.random.default_rng(0).normal(size=count).astype(np.float32)
+    network = create_spec_model(spec.model, holdout.spec)
+    weights = np.random.default_rng(0).normal(size=network.parameter_count).astype(np.float32)
+    weights[np.isin(network.input_indexes, np.flatnonzero(network.term_inputs == 0))] = 0
     model = TrainedModel(
         version=1,
         job_name="old",
         label="label",
         feature_spec=holdout.spec,
         model_settings=spec.model,
-        weights=transfer_weights(spec.model, kept_spec, holdout.spec, weights.tobytes()),
+        weights=weights.tobytes(),
         metrics=compute_metrics(weights, weights),
     )
     assert list_used_columns(spec.model, holdout.spec, model.weights) == ["velocity"]
@@ -203,7 +202,7 @@ def test_table_of_over_1024_numeric_columns_has_squares(tmp_path):
 
 @pytest.mark.parametrize(
     ("column_count", "unit_count", "square_count"),
-    [(1024, 40, 1024), (1466, 40, 1466), (2048, 40, 885), (1100, 128, 252), (1400, 128, 0)],
+    [(1024, 40, 1024), (1530, 40, 1530), (2048, 40, 1013), (1100, 128, 380), (1400, 128, 80)],
 )
 def test_squares_stay_within_the_parameter_limit(column_count, unit_count, square_count):
     knots, settings = (-1.0, 0.0, 1.0), ModelSettings(unit_count=unit_count)
@@ -213,7 +212,7 @@ def test_squares_stay_within_the_parameter_limit(column_count, unit_count, squar
     assert model.parameter_count <= MAX_PARAMETER_COUNT
 
 
-@pytest.mark.parametrize("column_count", [1466, 1467, 1800, 2047])
+@pytest.mark.parametrize("column_count", [1530, 1531, 1800, 2047])
 @pytest.mark.parametrize("bucket_count", [0, 32_768])
 def test_default_network_has_the_square_of_every_column(column_count, bucket_count):
     knots = (-1.0, 0.0, 1.0)
@@ -226,7 +225,7 @@ def test_default_network_has_the_square_of_every_column(column_count, bucket_cou
     assert create_spec_model(settings, spec).parameter_count <= MAX_PARAMETER_COUNT
     network = create_model(settings, spec.input_width, list_continuous_inputs(spec))
     assert np.sum(network.term_orders == 1) == column_count
-    assert (settings == ModelSettings()) == (column_count == 1466 and not bucket_count)
+    assert (settings == ModelSettings()) == (column_count == 1530 and not bucket_count)
 
 
 @pytest.mark.parametrize("copy_count", [1, 2, 10])

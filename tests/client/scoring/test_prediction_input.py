@@ -30,18 +30,6 @@ def test_hidden_value_matches_its_upper_case(tmp_path, convert_case):
     assert_equal_scores(tmp_path, model, cells, list(map(str.upper, cells)))
 
 
-def test_warm_start_from_unfolded_digests_matches_upper_case(tmp_path):
-    digests = compute_digests(SHOPS, 24)
-    parent = FeatureSpec((CategoricalFeature("merchant", digests),))
-    table = pa.table({"merchant": SHOPS * 6, "label": np.arange(6 * len(SHOPS)) % 7 == 0})
-    pq.write_table(table, path := tmp_path / "holdout.parquet")
-    (feature,) = read_holdout(path, "label", FeatureSettings(), parent_spec=parent).spec.features
-    indexes = list(map(feature.get_matcher().find_index, SHOPS))
-    assert [feature.get_matcher().find_index(text.upper()) for text in SHOPS] == indexes
-    for parent_index, (text, index) in enumerate(zip(SHOPS, indexes, strict=True)):
-        assert index >= len(digests) if "ß" in text else index == parent_index
-
-
 def test_public_code_matches_with_a_decimal_comma(tmp_path):
     codes = list(map(str, range(5400, 5600)))
     model = fit_model(tmp_path, "mcc", codes, public=("mcc",))
@@ -85,27 +73,6 @@ def test_onnx_refuses_minus_one_where_predict_does(tmp_path, is_standard):
         else:
             np.testing.assert_allclose(run_onnx_outputs(path, table)["score"], expected, atol=1e-5)
     assert 5 < refusal_count < 35
-
-
-@pytest.mark.parametrize("cells", [[0, -1], [0, -1, 1]])
-def test_minus_one_that_a_warm_start_learned_is_scored(tmp_path, caplog, cells):
-    parent = fit_model(tmp_path, "is_foreign", [0, 0, 0, 1] * 50).feature_spec
-    indexes = np.arange(60000)
-    flags = np.where(indexes % 3000 == 1, -1, indexes % 4 == 0)
-    pq.write_table(
-        pa.table({"is_foreign": flags, "label": indexes % 7 == 0}), tmp_path / "new.parquet"
-    )
-    spec = read_holdout(
-        tmp_path / "new.parquet", "label", FeatureSettings(), parent_spec=parent
-    ).spec
-    assert -1 in spec.features[0].levels
-    assert spec.statistics.columns["is_foreign"].distinct_count == 2
-    try:
-        scores = predict_table(create_basis_model(spec), pa.table({"is_foreign": cells}))
-    except DataError:
-        scores = []
-    assert len(set(scores)) == len(cells)
-    assert "if -1 means true" not in caplog.text
 
 
 @pytest.mark.parametrize("first_code", [10**14, 10**17])

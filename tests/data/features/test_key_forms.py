@@ -72,11 +72,9 @@ def test_warm_start_matches_both_widths_after_the_table_changes_its_width(tmp_pa
     )
 
 
-@pytest.mark.parametrize("parent_prefix", [None, FULL_WIDTH, HALF_WIDTH])
 @pytest.mark.parametrize("scope", ["all rows", "some rows of each merchant", "two risky merchants"])
 @pytest.mark.parametrize("other", [HALF_WIDTH, FULL_WIDTH + "\u2122"])
-def test_release_without_key_forms_hashes_each_class_equally(tmp_path, parent_prefix, scope, other):
-    parent = parent_prefix and fit_holdout(tmp_path, create_prefixed_table(parent_prefix)).spec
+def test_release_without_key_forms_hashes_each_class_equally(tmp_path, scope, other):
     table = create_merchant_table(np.arange(300))
     names, labels = (np.array(table[name]) for name in ("merchant_id", "label"))
     is_other = {
@@ -85,7 +83,7 @@ def test_release_without_key_forms_hashes_each_class_equally(tmp_path, parent_pr
         "two risky merchants": np.isin(names, ["M00000", "M00010"]),
     }[scope]
     texts = np.where(is_other, other + names, FULL_WIDTH + names).tolist()
-    _, feature = fit_merchant_feature(tmp_path, replace_column(table, "merchant_id", texts), parent)
+    _, feature = fit_merchant_feature(tmp_path, replace_column(table, "merchant_id", texts))
     old, new = ValueMatcher((), 0, KeyRules()).hash_text, feature.get_matcher().hash_text
     is_rehashed = np.array([old(text) != new(text) % HIGH_HASH_UNIT for text in texts])
     assert max(is_rehashed[labels].mean(), is_rehashed[~labels].mean()) <= 0.01

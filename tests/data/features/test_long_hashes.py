@@ -9,11 +9,10 @@ import pytest
 from fedauc.api import Predictor, export_onnx, predict_table
 from fedauc.client.operator.evaluation_request import create_evaluation_settings
 from fedauc.data.encoding.text_matching import find_indexes
-from fedauc.data.features.inheritance import list_source_inputs
-from fedauc.data.features.spec import MAX_LOOKUP_VALUES, CategoricalFeature, FeatureSpec
+from fedauc.data.features.spec import MAX_LOOKUP_VALUES
 from fedauc.data.features.value_matching import KeyRules, ValueMatcher
-from testing.category_tables import remove_long_hashes, start_warm
-from tests.client.support import catch_error, create_basis_model, fit_model, run_onnx_outputs
+from testing.category_tables import remove_long_hashes
+from tests.client.support import catch_error, fit_model, run_onnx_outputs
 
 
 def list_colliding_pairs(prefix, digit_count):
@@ -94,32 +93,6 @@ def test_default_segments_have_each_code_once(tmp_path):
     assert sorted(map(int, values)) == [120, 201, 300]
 
 
-def test_frequent_codes_keep_both_spellings_if_their_column_is_no_longer_public(tmp_path):
-    parent = fit_codes(tmp_path, codes := ["0120", "0201", "0300"])
-    model = start_warm(tmp_path, parent, create_table(codes))
-    (old,), (new,) = parent.feature_spec.features, model.feature_spec.features
-    assert new.categories == old.categories
-
-
 def test_spellings_do_not_exceed_the_limit_of_lookup_values(tmp_path):
     model = fit_codes(tmp_path, [f"{number:05d}" for number in range(9000)])
     assert len(model.feature_spec.features[0].lookup_values) == MAX_LOOKUP_VALUES
-
-
-@pytest.mark.parametrize("other_count", [0, 200], ids=["indicators", "lookup values"])
-def test_warm_start_keeps_the_scores_and_separates_a_new_code(tmp_path, other_count):
-    codes = ["0120", "0201", FIRST_CODES[5], *(f"x{index}" for index in range(other_count))]
-    parent, new_codes = fit_codes(tmp_path, codes), [*codes, SECOND_CODES[5], "0201"]
-    model = start_warm(tmp_path, parent, create_table(new_codes), public=("code",))
-    cells = [*new_codes, "120", "201"]
-    np.testing.assert_allclose(score_codes(model, cells), score_codes(parent, cells), atol=1e-6)
-    sources = [i for i in list_source_inputs(parent.feature_spec, model.feature_spec) if i >= 0]
-    assert sorted(sources) == list(range(parent.feature_spec.input_width))
-    assert len(set(score_codes(create_basis_model(model.feature_spec), cells))) == len(codes) + 1
-
-
-def test_warm_start_keeps_the_short_hashes_of_its_parent(tmp_path):
-    parent = create_basis_model(FeatureSpec((CategoricalFeature("code", ("120", "201", "300")),)))
-    codes = ["0120", "0201", "0300"]
-    model = start_warm(tmp_path, parent, create_table(codes), public=("code",))
-    np.testing.assert_allclose(score_codes(model, codes), score_codes(parent, codes), atol=1e-6)

@@ -2,17 +2,13 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 from scipy.linalg import block_diag
 
-from fedauc.algorithms.factory import transfer_weights
 from fedauc.algorithms.model import split_matrices
 from fedauc.algorithms.row_metric import RowMetric, fit_metric_factors
 from fedauc.client.model_file import load_model, save_model
 from fedauc.client.onnx.export import export_onnx
 from fedauc.client.prediction import predict_table
-from fedauc.data.features.spec import MAX_LOOKUP_VALUES, FeatureSettings
-from fedauc.data.partitions.loading import read_holdout
 from fedauc.training.contract.settings import TrainingSettings
 from testing.in_process import load_consortium, run_rounds
 from tests.client.support import create_basis_model, run_onnx_outputs
@@ -105,25 +101,3 @@ def test_onnx_matches_the_space_padding_of_the_holdout(tmp_path, prefix):
     export_onnx(model, tmp_path / "model.onnx")
     actual = run_onnx_outputs(tmp_path / "model.onnx", table)["score"]
     np.testing.assert_allclose(actual, predict_table(model, table), atol=1e-5)
-
-
-def test_warm_start_keeps_each_merchants_weight(tmp_path, holdout):
-    parent = create_basis_model(holdout.spec)
-    path = write_parquet(tmp_path / "next.parquet", create_merchant_table(range(500, 1500), seed=1))
-    spec = read_holdout(path, "label", FeatureSettings(), parent_spec=holdout.spec).spec
-    assert get_feature(spec, "merchant_id").get_matcher().find_index("M01499") >= 0
-    weights = transfer_weights(parent.model_settings, holdout.spec, spec, parent.weights)
-    actual = predict_table(replace(parent, feature_spec=spec, weights=weights), TABLE)
-    np.testing.assert_allclose(actual, predict_table(parent, TABLE), atol=1e-5)
-
-
-def test_new_merchants_replace_those_that_no_longer_occur(tmp_path):
-    spec, settings = None, FeatureSettings(public=("merchant_id",))
-    for start in (0, 5000, 10_000):
-        path = write_parquet(
-            tmp_path / "day.parquet", create_merchant_table(range(start, start + 5000), seed=start)
-        )
-        spec = read_holdout(path, "label", settings, parent_spec=spec).spec
-    feature = get_feature(spec, "merchant_id")
-    assert len(feature.lookup_values) <= MAX_LOOKUP_VALUES
-    assert all(feature.get_matcher().find_index(f"M{i}") >= 0 for i in range(10_000, 15_000))

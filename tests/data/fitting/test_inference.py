@@ -9,12 +9,10 @@ import pytest
 from fedauc.client.onnx.export import export_onnx
 from fedauc.client.prediction import predict_table
 from fedauc.data.errors import DataError
-from fedauc.data.features.inheritance import list_source_inputs, list_source_lookups
-from fedauc.data.features.spec import MAX_INPUT_WIDTH, FeatureSettings, NumericFeature
+from fedauc.data.features.spec import MAX_INPUT_WIDTH, NumericFeature
 from fedauc.data.fitting import inference
-from fedauc.data.holdout.reading import read_holdout
 from tests.client.support import create_basis_model, run_onnx_outputs
-from tests.data.support import fit_holdout, get_feature, write_parquet
+from tests.data.support import fit_holdout, get_feature
 
 ROW_COUNT = 3000
 INDEXES = np.random.default_rng(0).permutation(ROW_COUNT)
@@ -135,21 +133,6 @@ def test_every_value_of_many_categorical_columns_has_a_weight(tmp_path, value_co
     assert len(np.unique(features, axis=0)) == value_count
     # Some rare values share a bucket.
     assert len(np.unique(fit_holdout(tmp_path, table).features, axis=0)) > 0.95 * value_count
-
-
-def test_warm_start_keeps_the_weights_of_a_column_that_shrinks(tmp_path):
-    indexes, specs = np.arange(45_000), [None]
-    for value_count in (129, 128):
-        table = {
-            "mcc": [f"c{code}" for code in indexes % value_count],
-            "merchant_id": [f"M{merchant}" for merchant in indexes % 9000],
-            "label": indexes % 2,
-        }
-        path = write_parquet(tmp_path / "day.parquet", table)
-        specs.append(read_holdout(path, "label", FeatureSettings(), parent_spec=specs[-1]).spec)
-    assert set(list_source_inputs(*specs[1:])) >= set(range(specs[1].input_width))
-    position_count = sum(size for _, size in specs[1].list_lookup_inputs())
-    assert set(list_source_lookups(*specs[1:])) == set(range(position_count))
 
 
 @pytest.mark.parametrize("column", ["median_income_zip", "distinct_mcc", "households_zip"])

@@ -37,13 +37,14 @@ def check_job(
     parent: TrainedModel | None = None,
     promoted: TrainedModel | None = None,
     fraud_ceiling: int = 0,
+    cold_start_cause: str = "",
 ) -> JobCheck:
-    """`fraud_ceiling` is the total of the model's members."""
+    """The last two arguments are as in `ModelSummary`."""
     if parent is None and isinstance(spec.warm_start_version, int):
         raise JobFileError(
             f"warm_start_version={spec.warm_start_version} needs the cluster; pass --operator"
         )
-    holdout, parent, split_findings = read_job_table(spec, parent, promoted)
+    holdout, parent, split_findings = read_job_table(spec, parent, promoted, cold_start_cause)
     holdout = adapt_job_table(spec, holdout, parent, fraud_ceiling)
     check_chunk_count(spec, holdout)
     stream = encode_table(holdout, spec.reference_fraction)  # Checks the report and the reference.

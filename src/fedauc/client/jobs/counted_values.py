@@ -7,7 +7,7 @@ See journal/decisions/counted-values.md.
 """
 
 from fedauc.data.features.spec import CategoricalFeature
-from fedauc.data.fitting.spec_fitting import set_lookup_weights
+from fedauc.data.fitting.spec_fitting import remove_lookup_weights
 from fedauc.data.holdout.parts import SplitHoldout, replace_spec
 from fedauc.training.boosting.stages import count_boosting_rounds
 from fedauc.training.contract.settings import TrainingSettings
@@ -23,16 +23,14 @@ def select_value_model(
 ) -> SplitHoldout:
     """Return `holdout`, in a large job with more buckets and without lookup weights.
 
-    `is_fixed` keeps existing weights: those of a warm start's parent, or of a declared spec.
-    A warm start discards its parent's rules, so it needs weights unless it grows new ones.
+    `is_fixed` keeps the spec: that of a warm start's parent, or a declared one.
     """
     spec = holdout.spec
-    if spec.has_lookup_weights and (is_fixed or not spec.list_lookup_inputs()):
+    if is_fixed or not spec.list_lookup_inputs():
         return holdout
-    has_weights = not _can_count_values(settings, holdout, fraud_ceiling)
-    if has_weights == spec.has_lookup_weights:
+    if not _can_count_values(settings, holdout, fraud_ceiling):
         return holdout
-    return replace_spec(holdout, set_lookup_weights(holdout.batches, spec, has_weights))
+    return replace_spec(holdout, remove_lookup_weights(holdout.batches, spec))
 
 
 def _can_count_values(

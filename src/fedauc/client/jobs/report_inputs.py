@@ -1,7 +1,7 @@
 """The report rows of a job, as the inputs of an earlier model.
 
-A warm start keeps most features. Their inputs come from the job's chunks, which threads can
-decompress at the same time. Only the other features are encoded again.
+The inputs of the features that the job has too come from its chunks, which threads can decompress
+at the same time. Only the other features are encoded again.
 """
 
 from collections.abc import Sequence

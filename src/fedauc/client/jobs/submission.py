@@ -19,6 +19,7 @@ from fedauc.client.jobs.declared_outputs import scale_declared_outputs
 from fedauc.client.model_file import TrainedModel
 from fedauc.data.encoding.rows import Holdout
 from fedauc.data.features.spec import FeatureSpec
+from fedauc.data.fitting.coverage import UncoveredInputError
 from fedauc.data.holdout.parts import SplitHoldout
 from fedauc.data.holdout.reading import read_holdout
 from fedauc.data.storage.base import download_files
@@ -32,6 +33,7 @@ from fedauc.protocol.job import ExplicitDefaultModelJobSpec, JobFileError, JobSp
 from fedauc.protocol.operator_messages import MAX_CHUNK_COUNT, Job, SubmitJob
 from fedauc.rounds.leader.submission import require_same_request
 from fedauc.rounds.state.records import RECORD_FORMAT_VERSION, compute_digest
+from fedauc.training.boosting.stages import count_boosting_rounds
 from fedauc.training.holdout.parts import compute_report_mask, count_max_chunks, encode_table
 
 # Any other job key enters a request's digest only with a value that is not its default.
@@ -117,19 +119,35 @@ class JobTable(NamedTuple):
 
 
 def read_job_table(
-    spec: JobSpec, parent: TrainedModel | None, promoted: TrainedModel | None
+    spec: JobSpec,
+    parent: TrainedModel | None,
+    promoted: TrainedModel | None,
+    cold_start_cause: str = "",
 ) -> JobTable:
-    """`"latest"` starts cold if the rows that trained `parent` cannot be identified."""
-    holdout = read_job_holdout(spec, parent, promoted)
-    if not (parent and holdout.warm_start_error):
-        return JobTable(holdout, parent, _list_copy_findings(holdout, promoted))
-    cause = f"version {parent.version} {holdout.warm_start_error}"
-    if spec.warm_start_version != "latest":
-        raise JobFileError(f"the job cannot start warm: {cause}")
-    del holdout  # It has the parent's features, so the table is read again.
-    finding = DataFinding(kind="cold_start", text=f"started cold: {cause}"[:MAX_FINDING_LENGTH])
-    holdout = read_job_holdout(spec, None, promoted)
-    return JobTable(holdout, None, [finding, *_list_copy_findings(holdout, promoted)])
+    """Start cold if `parent` does not suit the job, or if its trained rows cannot be identified.
+
+    `cold_start_cause` is that of the `ModelSummary`. An explicit version overrides it.
+    """
+    is_latest = spec.warm_start_version == "latest"
+    cause, findings = cold_start_cause * is_latest, []
+    if parent and not (parent.feature_spec.has_lookup_weights or count_boosting_rounds(spec)):
+        cause = "has no weights for its large vocabularies, and the job has no boosting stage"
+    if parent and not cause:
+        try:
+            holdout = read_job_holdout(spec, parent, promoted)
+        except UncoveredInputError as error:
+            cause = str(error)
+        else:
+            if not (cause := holdout.warm_start_error):
+                return JobTable(holdout, parent, _list_copy_findings(holdout, promoted))
+            if not is_latest:
+                raise JobFileError(f"the job cannot start warm: version {parent.version} {cause}")
+            del holdout  # It has the parent's features, so the table is read again.
+    if parent:
+        text = f"started cold: version {parent.version} {cause}"
+        findings.append(DataFinding(kind="cold_start", text=text[:MAX_FINDING_LENGTH]))
+    holdout = read_job_holdout(spec, None, promoted, parent.feature_spec if parent else None)
+    return JobTable(holdout, None, findings + _list_copy_findings(holdout, promoted))
 
 
 def _list_copy_findings(holdout: SplitHoldout, promoted: TrainedModel | None) -> list[DataFinding]:
@@ -149,8 +167,12 @@ def adapt_job_table(
 
 
 def read_job_holdout(
-    spec: JobSpec, parent: TrainedModel | None, promoted: TrainedModel | None = None
+    spec: JobSpec,
+    parent: TrainedModel | None,
+    promoted: TrainedModel | None = None,
+    replaced_spec: FeatureSpec | None = None,
 ) -> SplitHoldout:
+    """See `read_holdout` for `replaced_spec`."""
     if not spec.holdout:
         raise JobFileError("the job has no `holdout`: the path of the held-out table")
     split = parent.feature_spec.split if parent else None
@@ -160,7 +182,7 @@ def read_job_holdout(
         read_holdout,
         spec.holdout,
         spec.label,
-        scale_declared_outputs(spec, parent),
+        scale_declared_outputs(spec, parent.model_settings if parent else spec.model),
         csv=spec.csv,
         id_column=spec.id_column,
         split_column=spec.split_column,
@@ -171,11 +193,9 @@ def read_job_holdout(
         reference=spec.reference or None,
         promoted_spec=promoted.feature_spec if promoted else None,
     )
-    if parent and parent.model_settings.module:  # A module's weights cannot take new inputs.
-        return read_table(spec=msgspec.structs.replace(parent.feature_spec, statistics=None))
     if parent:
         return read_table(parent_spec=parent.feature_spec)
-    holdout = read_table()
+    holdout = read_table(replaced_spec=replaced_spec)
     model = resolve_model(spec, None, holdout.spec, fraud_ceiling=0).model
     return replace(holdout, spec=add_square_terms(model, holdout.spec))
 

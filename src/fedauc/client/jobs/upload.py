@@ -27,6 +27,7 @@ from fedauc.client.jobs.baseline import ScoredBaseline, score_baseline, score_ch
 from fedauc.client.jobs.holdout_checks import refuse_inverted_labels
 from fedauc.client.jobs.recent_values import list_recent_findings
 from fedauc.client.jobs.submission import (
+    JobTable,
     adapt_job_table,
     compute_staging_digest,
     create_request,
@@ -102,10 +103,13 @@ class JobUpload:
         self._tasks.append(summary_task := asyncio.ensure_future(self._fetch_summary()))
         file_versions = await asyncio.to_thread(read_file_versions, spec)
         directory_times = await asyncio.to_thread(read_directory_times, spec)
-        holdout, parent, split_findings = await asyncio.to_thread(
-            read_job_table, spec, self._parent, self._promoted
-        )
-        fraud_ceiling = summary.fraud_ceiling if (summary := await summary_task) else 0
+        read_table = partial(read_job_table, spec, self._parent, self._promoted)
+        table, summary = await asyncio.to_thread(read_table), await summary_task
+        if table.parent and summary and summary.cold_start_cause:
+            read_table = partial(read_table, summary.cold_start_cause)
+            table = await asyncio.to_thread(read_table)
+        holdout, parent, split_findings = table
+        fraud_ceiling = summary.fraud_ceiling if summary else 0
         holdout = await asyncio.to_thread(adapt_job_table, spec, holdout, parent, fraud_ceiling)
         chain_task = asyncio.ensure_future(self._fetch_chain_model(summary, parent))
         self._tasks.append(chain_task)
@@ -121,7 +125,7 @@ class JobUpload:
         if changes := file_versions ^ await asyncio.to_thread(read_file_versions, spec):
             raise _create_change_error(max(changes)[0])
         if await asyncio.to_thread(may_have_renamed_directory, spec, directory_times):
-            await asyncio.to_thread(self._confirm_request, request, fraud_ceiling)
+            await asyncio.to_thread(self._confirm_request, request, read_table, fraud_ceiling)
         return msgspec.structs.replace(
             request,
             feature_spec=self._feature_spec,
@@ -141,9 +145,11 @@ class JobUpload:
         )
         return next((model for model in models if model.name == self._spec.model_name), None)
 
-    def _confirm_request(self, request: api.SubmitJob, fraud_ceiling: int) -> None:
+    def _confirm_request(
+        self, request: api.SubmitJob, read_table: Callable[[], JobTable], fraud_ceiling: int
+    ) -> None:
         """Read the tables again, because a directory may have been replaced and restored."""
-        holdout, parent, _ = read_job_table(self._spec, self._parent, self._promoted)
+        holdout, parent, _ = read_table()
         holdout = adapt_job_table(self._spec, holdout, parent, fraud_ceiling)
         repeated = create_request(self._spec, request.request_id, holdout, parent)
         first, second = ((item.chunk_digests, item.table_digests) for item in (request, repeated))

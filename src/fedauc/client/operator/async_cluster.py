@@ -194,7 +194,8 @@ class AsyncCluster:
         if summary and summary.member_count > len(ceilings):  # This directory lacks members.
             fraud_ceiling = summary.fraud_ceiling
         models = await self._get_job_models(spec, await self.get_promoted_version(spec.model_name))
-        return await asyncio.to_thread(check_job, spec, *models, fraud_ceiling)
+        cause = summary.cold_start_cause if summary else ""
+        return await asyncio.to_thread(check_job, spec, *models, fraud_ceiling, cause)
 
     async def cancel_job(self, job_id: int, reason: str = "") -> api.Job:
         return await self._call_leader(api.CancelJob(job_id, reason), api.Job)

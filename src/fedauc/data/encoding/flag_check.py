@@ -26,7 +26,7 @@ def list_flag_columns(spec: FeatureSpec) -> list[str]:
         if isinstance(feature, NumericFeature)
         and feature.knots == (0, 1)
         and any(feature.outputs)
-        and -1 not in feature.levels  # A warm start adds levels, and keeps the knots.
+        and -1 not in feature.levels  # Warm starts up to 0.6.0 added levels.
         and (column := statistics.get(normalize_column_name(feature.column)))
         and column.distinct_count <= 2
     ]

@@ -142,10 +142,6 @@ class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_de
     def has_unlisted_values(self) -> bool:
         return bool(self.bucket_count or self.get_matcher().indexes_by_digest)
 
-    @property
-    def lists_only_frequent_values(self) -> bool:
-        return self.omits_rare_values or bool(self.get_matcher().indexes_by_digest)
-
     def get_matcher(self) -> ValueMatcher:
         """Its indexes are those of `categories`, of `lookup_values`, and of the buckets."""
         return _create_matcher(self)

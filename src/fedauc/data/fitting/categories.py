@@ -1,7 +1,7 @@
 """Selects the listed values and the bucket count of each categorical column.
 
 Invariant: unless its column is public, a text is listed only if a held-out table had it in many
-rows. In a warm start, a value keeps the indicator or the lookup weight that it has in the parent.
+rows.
 """
 
 import re
@@ -9,11 +9,9 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 import numpy as np
-import pyarrow as pa
 from msgspec.structs import replace
 
 from fedauc.data.batches.batch import POINT_GROUPED_CODE
-from fedauc.data.encoding.text_matching import find_indexes
 from fedauc.data.features.spec import (
     MAX_BUCKET_COUNT,
     MAX_COUNTED_BUCKET_COUNT,
@@ -41,9 +39,11 @@ MIN_LISTED_ROWS, MIN_LISTED_SHARE = 50, 0.005
 # A held-out table is a sample, so it has fewer rows than this of nearly every customer.
 MIN_IMPERSONAL_ROWS = 10
 ALWAYS_LISTED_SHARE = 0.1  # Applies to tables of under 500 rows.
+FITTED_BUCKET_SHARE = 0.75  # Of the most buckets that a spec may have.
 BUCKETS_PER_VALUE = 32  # Within the limit, about 3% of the values share a bucket.
 # Without lookup weights, a column gets this many per value of all members, and the spare ones.
 COUNTED_BUCKETS_PER_VALUE, SPARE_BUCKET_COUNT = 4, 2048
+_KEY_RULES = KeyRules(True)
 _IMPERSONAL_KEYS = {"0", "1", *TRUE_SPELLINGS, *FALSE_SPELLINGS, *MISSING_SPELLINGS}
 
 
@@ -52,27 +52,11 @@ def compute_min_listed_rows(row_count: int) -> float:
 
 
 class CategoricalColumn:
-    """The values of a held-out column that a spec may have, and those that it inherits."""
+    """The values of a held-out column that a spec may have."""
 
-    def __init__(
-        self,
-        counts: Counter[str],
-        parent: CategoricalFeature | None,
-        is_public: bool,
-        column: Column | None = None,
-    ) -> None:
-        """`counts` is empty for an inherited column that now holds identifiers.
-
-        Only `insert_spellings` reads `column`.
-        """
-        # Long hashes would change the inputs of cells that the parent reads as a listed value.
-        self._has_long_hashes, self._column = not parent or parent.has_long_hashes, column
-        self._parent, self._is_public = parent, is_public
-        self._inherits_texts = is_public or bool(parent and parent.lists_only_frequent_values)
-        self._has_inherited_hashes = has_hashes = bool(parent and parent.has_unlisted_values)
-        # An inherited digest of an unfolded `ß` matches no cell, so its value starts in a bucket.
-        self._rules = KeyRules(parent.has_long_codes if parent and has_hashes else True)
-        self._counts = _expand_java_codes(counts) if self._rules.expands_java_codes else counts
+    def __init__(self, counts: Counter[str], is_public: bool, column: Column | None = None) -> None:
+        """Only `insert_spellings` reads `column`."""
+        self._counts, self._is_public, self._column = _expand_java_codes(counts), is_public, column
         repeated = [text for text, count in self._counts.items() if count >= MIN_CATEGORY_ROWS]
         min_row_count = 0 if is_public else compute_min_listed_rows(counts.total())
         texts = [
@@ -82,29 +66,15 @@ class CategoricalColumn:
             and (self._counts[text] >= min_row_count or compute_key(text) in _IMPERSONAL_KEYS)
         ]
         texts.sort(key=lambda text: (-self._counts[text], compute_canonical_key(text), text))
-        # The most frequent comes first. Each maps to the parent's value that matches it, if any.
-        self.values: dict[Value, Value | None] = {}
-        matches: dict[str, Value] = {}
-        if parent:
-            values = (matcher := parent.get_matcher()).values
-            indexes = find_indexes(matcher, pa.array(repeated, pa.string())).tolist()
-            matches = {
-                text: values[index]
-                for text, index in zip(repeated, indexes, strict=True)
-                if 0 <= index < len(values)
-            }
-        for text in texts:
-            match = matches.get(text)
-            self.values.setdefault(match if isinstance(match, str) else text, match)
-        self._matched_values = set(matches.values())
+        self.values: list[Value] = [*texts]  # The most frequent comes first.
         # Buckets serve only a column in which an unlisted value recurs.
         has_buckets = not is_public and len(repeated) > len(texts)
         self._hashed_count = len(self._counts) if has_buckets else 0
         self._listed_texts = set(texts)
 
     def may_hold_customers(self) -> bool:
-        """Return whether the column would newly get buckets for many values of very few rows."""
-        if not self._hashed_count or self._has_inherited_hashes:
+        """Return whether the column would get buckets for many values of very few rows."""
+        if not self._hashed_count:
             return False
         counts = [count for text, count in self._counts.items() if text not in self._listed_texts]
         impersonal_count = sum(count for count in counts if count >= MIN_IMPERSONAL_ROWS)
@@ -113,33 +83,10 @@ class CategoricalColumn:
     def withhold_buckets(self) -> None:
         self._hashed_count = 0
 
-    def is_inheritable(self, value: Value) -> bool:
-        """Return whether the new spec may have this value of the parent."""
-        if isinstance(value, int):
-            return not self._is_public
-        # An alias from `insert_spellings` is as frequent as the spelling that it follows.
-        listed = self._parent and self._parent.get_matcher().find_value(value)
-        return self._inherits_texts or listed in self.values
-
-    def select_categories(self, width: int, keeps_stale_inputs: bool) -> list[Value]:
-        inherited = self._parent.categories if self._parent else ()
-        kept = [
-            value
-            for value in filter(self.is_inheritable, inherited)
-            if keeps_stale_inputs or value in self._matched_values
-        ]
-        if self._is_public and self._parent and self._parent.bucket_count:
-            width = 0  # Only a lookup weight can inherit that of a bucket.
-        added = [
-            value
-            for rank, (value, match) in enumerate(self.values.items())
-            if (rank < width if match is None else match != value and match in inherited)
-        ]
-        return [*kept, *sorted(added, key=lambda text: (compute_canonical_key(str(text)), text))]
-
-    def list_stale_lookup_values(self) -> list[Value]:
-        inherited = self._parent.lookup_values if self._parent else ()
-        return [v for v in inherited if v not in self.values and self.is_inheritable(v)]
+    def select_categories(self, width: int) -> list[Value]:
+        return sorted(
+            self.values[:width], key=lambda text: (compute_canonical_key(str(text)), text)
+        )
 
     def insert_spellings(
         self, lists: Sequence[list[Value]], free_counts: Sequence[int]
@@ -152,20 +99,17 @@ class CategoricalColumn:
         Return what remains of `free_counts`, the limits of the insertions into each of `lists`,
         which are the indicators and the lookup values.
         """
-        remaining_counts, matcher = list(free_counts), ValueMatcher((), 0, self._rules)
+        remaining_counts, matcher = list(free_counts), ValueMatcher((), 0, _KEY_RULES)
         texts = [value for values in lists for value in values if isinstance(value, str)]
         keys = set(map(matcher.compute_hashed_key, texts))
         hash_counts = Counter(map(matcher.hash_text, keys))
-        # A warm start keeps the order of the indicators, but not that of the lookup values.
         first_indicators = {matcher.hash_text(v): v for v in lists[0][::-1] if isinstance(v, str)}
         codes = {
             text
             for text in keys.intersection(self.values).difference(first_indicators.values())
-            if self.values[text] is None
-            and text.removeprefix("-").isdecimal()
-            and hash_counts[matcher.hash_text(text)] > 1
+            if text.removeprefix("-").isdecimal() and hash_counts[matcher.hash_text(text)] > 1
         }
-        if not (codes and self._has_long_hashes and self._column):
+        if not (codes and self._column):
             return remaining_counts
         for spelling, _ in self._column.spelling_counts.most_common():
             if (code := matcher.compute_hashed_key(spelling)) not in codes:
@@ -177,9 +121,6 @@ class CategoricalColumn:
                     values.insert(values.index(code), spelling)
                     remaining_counts[index] -= 1
         return remaining_counts
-
-    def get_inherited_bucket_count(self) -> int:
-        return self._parent.bucket_count if self._parent and not self._is_public else 0
 
     def request_bucket_count(self, has_lookup_weights: bool) -> int:
         """Return a power of two, so the count reveals only the magnitude of the value count."""
@@ -200,7 +141,7 @@ class CategoricalColumn:
             tuple(lookup_values),
             bucket_count=bucket_count,
             omits_rare_values=not self._is_public,
-            has_long_hashes=self._has_long_hashes,
+            has_long_hashes=True,
         )
         if not feature.has_unlisted_values:
             return feature
@@ -209,11 +150,9 @@ class CategoricalColumn:
         has_point_codes = any(map(re.compile(POINT_GROUPED_CODE).match, rare_texts))
         return replace(
             feature,
-            has_hidden_point_codes=has_point_codes
-            or bool(self._parent and self._parent.has_hidden_point_codes),
-            has_long_codes=self._rules.expands_java_codes,
-            folds_sharp_s=self._rules.folds_sharp_s,
-            key_form=self._parent.key_form if self._parent else "NFC",
+            has_hidden_point_codes=has_point_codes,
+            has_long_codes=_KEY_RULES.expands_java_codes,
+            folds_sharp_s=_KEY_RULES.folds_sharp_s,
         )
 
 
@@ -227,12 +166,9 @@ def _expand_java_codes(counts: Counter[str]) -> Counter[str]:
 
 
 def create_categorical_features(
-    columns: Mapping[str, CategoricalColumn],
-    max_width: int,
-    keeps_stale_inputs: bool,
-    has_lookup_weights: bool,
+    columns: Mapping[str, CategoricalColumn], max_width: int
 ) -> list[CategoricalFeature]:
-    """`max_width` limits the indicators that this table requests. Inherited ones are added."""
+    """`max_width` limits the indicators of all columns."""
     sizes = [len(column.values) for column in columns.values()]
     limit = min(max(MAX_CATEGORIES, MIN_CATEGORIES_PER_COLUMN * len(sizes)), max_width)
     widths = _share_limit(
@@ -241,43 +177,42 @@ def create_categorical_features(
     )
     indicators, current = [], []
     for column, width in zip(columns.values(), widths, strict=True):
-        indicators.append(column.select_categories(width, keeps_stale_inputs))
+        indicators.append(column.select_categories(width))
         indicator_set = set(indicators[-1])
         current.append([value for value in column.values if value not in indicator_set])
     current = _truncate_lists(current, MAX_LOOKUP_VALUES)
-    stale = [column.list_stale_lookup_values() for column in columns.values()]
-    stale = _truncate_lists(stale, MAX_LOOKUP_VALUES - sum(map(len, current)))
-    bucket_counts = share_buckets(list(columns.values()), has_lookup_weights)
+    bucket_counts = share_buckets(list(columns.values()), True, [0] * len(columns))
 
     features = []
     free_counts = [
         max_width - sum(map(len, indicators)),
-        MAX_LOOKUP_VALUES - sum(map(len, current + stale)),
+        MAX_LOOKUP_VALUES - sum(map(len, current)),
     ]
     for index, (name, column) in enumerate(columns.items()):
-        arguments = indicators[index], current[index] + stale[index], bucket_counts[index]
+        arguments = indicators[index], current[index], bucket_counts[index]
         free_counts = column.insert_spellings(arguments[:2], free_counts)
         if any(arguments):
             features.append(column.create_feature(name, *arguments))
     return features
 
 
-def share_buckets(columns: list[CategoricalColumn], has_lookup_weights: bool) -> list[int]:
+def share_buckets(
+    columns: list[CategoricalColumn], has_lookup_weights: bool, min_counts: list[int]
+) -> list[int]:
     """Double the count that removes the most collisions per added bucket, while one can double.
 
     The share of colliding values is about `request / count`, so counts follow the square roots of
-    the requests. A doubled table can inherit every weight exactly.
+    the requests.
     """
-    counts = [column.get_inherited_bucket_count() for column in columns]
+    counts = list(min_counts)
     requests = [column.request_bucket_count(has_lookup_weights) for column in columns]
-    bucket_limit = MAX_BUCKET_COUNT if has_lookup_weights else MAX_COUNTED_BUCKET_COUNT
-    # New columns leave a quarter of the free buckets for those of later jobs.
-    limit = bucket_limit - (bucket_limit - sum(counts)) // 4
-    limits = [bucket_limit * 3 // 4 if count else limit for count in counts]
+    limit = FITTED_BUCKET_SHARE * (
+        MAX_BUCKET_COUNT if has_lookup_weights else MAX_COUNTED_BUCKET_COUNT
+    )
     while indexes := [
         index
         for index, count in enumerate(counts)
-        if count < requests[index] and sum(counts) + max(count, 1) <= limits[index]
+        if count < requests[index] and sum(counts) + max(count, 1) <= limit
     ]:
         index = max(indexes, key=lambda index: requests[index] / (counts[index] + 1) ** 2)
         counts[index] = max(2 * counts[index], 1)

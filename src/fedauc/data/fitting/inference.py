@@ -167,17 +167,6 @@ def may_be_quantity(column: Column) -> bool:
     return not any(re.fullmatch(r"0\d+", text.strip()) for text in column.spelling_counts)
 
 
-def count_inherited_categories(column: Column, is_declared: bool) -> Counter[str]:
-    """A column that was redacted in the parent's table may now hold identifiers: count none."""
-    counts = column.merged_counts
-    if not is_declared and len(counts) > MAX_CODE_COUNT:
-        name = _split_words(column.name)
-        is_identifier = _IDENTIFIER_NAME.search(name) or _PERSONAL_NAME.search(name)
-        if is_identifier and not is_named_as_business(name):
-            return Counter()
-    return counts
-
-
 def infer_column(column: Column) -> ColumnValues:
     for data_type in {batch.get_column(column.name).type for batch in column.batches}:
         if pa.types.is_temporal(data_type) and not pa.types.is_duration(data_type):

@@ -26,7 +26,6 @@ MAX_SAMPLED_ROW_COUNT = 50_000  # Of each class.
 def select_key_forms(
     spec: FeatureSpec, batches: Sequence[Batch], labels: NDArray[np.bool_]
 ) -> FeatureSpec:
-    """A compatibility form that a feature of `spec` has inherited takes priority."""
     # Every form gives an ASCII text the same hash.
     columns = [feature.column for feature in spec.features if _has_key_form(feature)]
     sampled_columns = [column for column in columns if not _is_ascii(batches, column)]
@@ -38,11 +37,11 @@ def select_key_forms(
         own_samples = samples if feature.column in sampled_columns else []
         counts = [Column(sample, feature.column).spelling_counts for sample in own_samples]
         rules = feature.get_matcher().rules
-        forms: tuple[KeyForm, ...] = ("NFKD", "NFKC") if rules.form == "NFKD" else ("NFKC", "NFKD")
+        forms: tuple[KeyForm, ...] = "NFKC", "NFKD"
         for form in forms:
             if all(_keeps_hashes(item, rules._replace(form=form)) for item in counts):
                 return replace(feature, key_form=form)
-        return replace(feature, key_form="NFC")
+        return feature
 
     return replace(spec, features=tuple(map(update_feature, spec.features)))
 

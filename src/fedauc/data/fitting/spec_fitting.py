@@ -5,15 +5,13 @@
 - The spec is sent to every member, so it lists no value that could identify a row or a customer:
   identifier and timestamp columns are ignored, rare text is hashed, and rare numbers are rounded.
 - Features are sorted by name, so the order of the columns does not change the model.
-- In a warm start, the parent's inputs keep their meaning, so a model whose added weights are zero
-  gives the parent's scores. `list_source_inputs` and `list_source_lookups` locate them.
 
 The alternatives and their measurements are in journal/decisions/feature-encoding.md.
 """
 
 import logging
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from statistics import NormalDist
 
@@ -23,7 +21,6 @@ from numpy.typing import NDArray
 
 from fedauc.data.batches.batch import Batch
 from fedauc.data.errors import DataError
-from fedauc.data.features.inheritance import inherit_basis_counts
 from fedauc.data.features.spec import (
     MAX_INPUT_WIDTH,
     MAX_MAGNITUDE,
@@ -46,7 +43,6 @@ from fedauc.data.fitting.inference import (
     MIN_CATEGORY_ROWS,
     Column,
     UnusableColumnError,
-    count_inherited_categories,
     infer_column,
     is_named_as_business,
     is_named_as_code,
@@ -59,8 +55,6 @@ logger = logging.getLogger(__name__)
 
 MAX_LEVEL_COUNT = 12  # An integer column with at most this many values also gets indicators.
 MAX_LEVELS, MAX_QUANTITY_COUNT = 512, 256  # Over all columns.
-# Daily warm starts accumulate indicators that no longer occur. Past this count, they are dropped.
-MAX_STALE_INPUT_COUNT = 384
 _LISTED_REASON = "listed in features.ignore"
 _LINE_OUTPUT = 0.25  # At 1, the line cost unordered codes 0.01 AUC.
 _KNOT_QUANTILES = [NormalDist().cdf(score) for score in np.linspace(-3.5, 3.5, 29)]
@@ -70,48 +64,49 @@ def fit_spec(
     batches: Sequence[Batch],
     columns: Sequence[str],
     settings: FeatureSettings,
-    parent: FeatureSpec | None = None,
+    earlier_reasons: Mapping[str, str] = {},
 ) -> FeatureSpec:
-    """Fit `columns`. Each of them that `parent` has keeps its inputs, and may gain more."""
+    """`earlier_reasons` are the `ignored_columns` of a model whose identifiers stay ignored."""
+    features, reasons = fit_features(batches, columns, settings, earlier_reasons)
+    if not features:
+        raise DataError("no column is usable as a feature", batches[0].path, detail=str(reasons))
+    try:
+        return settings.create_spec(features, reasons)
+    except ValueError as error:
+        raise DataError(f"{error}; list columns in features.ignore", batches[0].path) from error
+
+
+def fit_features(
+    batches: Sequence[Batch],
+    columns: Sequence[str],
+    settings: FeatureSettings,
+    earlier_reasons: Mapping[str, str],
+) -> tuple[list[Feature], dict[str, str]]:
+    """Also return why each other column is no feature."""
     numeric_keys, categorical_keys, public_keys = (
         set(map(normalize_column_name, names))
         for names in (settings.numeric, settings.categorical, settings.public)
     )
-    inherited = {feature.column: feature for feature in parent.features} if parent else {}
     quantities: dict[str, NumericFeature] = {}
-    # Members have not consented to the parent's identifiers, so inference must not add one.
+    # Members have not consented to an earlier model's identifiers, so inference adds none.
     inherited_reasons = {
         normalize_column_name(column): reason
-        for column, reason in (parent.ignored_columns.items() if parent else ())
+        for column, reason in earlier_reasons.items()
         if reason not in (*TEMPORARY_REASONS, _LISTED_REASON)
     }
 
     def fit_column(name: str) -> NumericFeature | CategoricalColumn:
-        column, key, old = Column(batches, name), normalize_column_name(name), inherited.get(name)
-        is_public, is_declared = key in public_keys, key in categorical_keys
-        if isinstance(old, CategoricalFeature):
-            if old.quantity:
-                quantities[name] = old.quantity
-            counts = count_inherited_categories(column, is_declared)
-            item = CategoricalColumn(counts, old, is_public, column)
-            return item if is_declared else _protect_customers(name, item)
-        if is_declared:
-            return CategoricalColumn(column.count_categories(), None, is_public, column)
-        if key in inherited_reasons and key not in numeric_keys:
+        column, key = Column(batches, name), normalize_column_name(name)
+        is_public = key in public_keys
+        if key in categorical_keys:
+            return CategoricalColumn(column.count_categories(), is_public, column)
+        if key in numeric_keys:
+            return _fit_numeric(name, column.require_numbers())
+        if key in inherited_reasons:
             raise UnusableColumnError(inherited_reasons[key])
-        try:
-            if key in numeric_keys or (old and not column.count_text_cells()):
-                return _fit_numeric(name, column.require_numbers())
-            if old and np.isfinite(column.numbers).sum() > column.count_text_cells():
-                column.require_numbers("; a warm start keeps the column numeric")
-            values = infer_column(column)
-            if not isinstance(values, Counter):
-                return _fit_numeric(name, values)
-        except UnusableColumnError:
-            if old is None:
-                raise
-            return old
-        item = CategoricalColumn(values, None, is_public, column)
+        if not isinstance(values := infer_column(column), Counter):
+            return _fit_numeric(name, values)
+        item = CategoricalColumn(values, is_public, column)
         if may_be_quantity(column):
             with suppress(UnusableColumnError):  # Long codes can all be equal as float32.
                 min_listed_rows = compute_min_listed_rows(values.total())
@@ -125,69 +120,36 @@ def fit_spec(
         futures = {column: executor.submit(fit_column, column) for column in columns}
     fitted: dict[str, NumericFeature | CategoricalColumn] = {}
     reasons = dict.fromkeys(settings.ignore, _LISTED_REASON)
-    added_columns = sorted(futures.keys() - inherited.keys(), key=normalize_column_name)
-    for column in [name for name in inherited if name in futures] + added_columns:
+    for column in sorted(futures, key=normalize_column_name):
         try:
             fitted[column], reasons[column] = futures[column].result(), "every category is rare"
         except UnusableColumnError as error:
             reasons[column] = str(error)
 
     for column in [name for name in fitted if name in quantities][MAX_QUANTITY_COUNT:]:
-        if column not in inherited:
-            del quantities[column]
-    has_lookup_weights = not parent or parent.has_lookup_weights
-    arguments = fitted, quantities, inherited, has_lookup_weights
-    features = _create_features(*arguments, keeps_stale_inputs=False)
-    if parent:
-        extended = _create_features(*arguments, keeps_stale_inputs=True)
-        width_limit = min(sum(f.width for f in features) + MAX_STALE_INPUT_COUNT, MAX_INPUT_WIDTH)
-        features = extended if sum(f.width for f in extended) <= width_limit else features
+        del quantities[column]
+    features = _create_features(fitted, quantities)
     for feature in features:
         reasons.pop(feature.column, None)
-    if not features:
-        raise DataError("no column is usable as a feature", batches[0].path, detail=str(reasons))
-    try:
-        spec = settings.create_spec(features, reasons, has_lookup_weights)
-    except ValueError as error:
-        raise DataError(f"{error}; list columns in features.ignore", batches[0].path) from error
-    return inherit_basis_counts(spec, parent) if parent else spec
+    return features, reasons
 
 
-def find_newly_hidden_column(
-    batches: Sequence[Batch], spec: FeatureSpec, settings: FeatureSettings
-) -> str | None:
-    """Return a column for which `spec` lists a text that a fit on `batches` would not inherit."""
-    public_columns = [*settings.public, *(feature.column for feature in settings.spec)]
-    public_keys = set(map(normalize_column_name, public_columns))
-    for feature in spec.features:
-        is_public = normalize_column_name(feature.column) in public_keys
-        if isinstance(feature, CategoricalFeature) and not is_public:
-            counts = Column(batches, feature.column).merged_counts
-            column = CategoricalColumn(counts, feature, is_public=False)
-            if not all(map(column.is_inheritable, feature.categories + feature.lookup_values)):
-                return feature.column
-    return None
-
-
-def set_lookup_weights(
-    batches: Sequence[Batch], spec: FeatureSpec, has_lookup_weights: bool
-) -> FeatureSpec:
+def remove_lookup_weights(batches: Sequence[Batch], spec: FeatureSpec) -> FeatureSpec:
     """Without weights, only the rules read the buckets, so the spec has more of them."""
     hashed = [f for f in spec.features if isinstance(f, CategoricalFeature) and f.bucket_count]
 
     def count_values(feature: CategoricalFeature) -> CategoricalColumn:
-        counts = Column(batches, feature.column).count_categories()
-        parent = replace(feature, bucket_count=1) if has_lookup_weights else feature
-        return CategoricalColumn(counts, parent, is_public=False)
+        return CategoricalColumn(Column(batches, feature.column).count_categories(), False)
 
     with create_column_executor(len(hashed)) as executor:
         columns = list(executor.map(count_values, hashed))
+    counts = share_buckets(columns, False, [feature.bucket_count for feature in hashed])
     refined: dict[str, Feature] = {
         feature.column: replace(feature, bucket_count=count)
-        for feature, count in zip(hashed, share_buckets(columns, has_lookup_weights), strict=True)
+        for feature, count in zip(hashed, counts, strict=True)
     }
     features = tuple(refined.get(feature.column, feature) for feature in spec.features)
-    spec = replace(spec, features=features, has_lookup_weights=has_lookup_weights)
+    spec = replace(spec, features=features, has_lookup_weights=False)
     if not (refined and spec.statistics):
         return spec
     # A hidden typical value is stored as its bucket's index, which depends on `bucket_count`.
@@ -214,9 +176,6 @@ def _protect_customers(name: str, column: CategoricalColumn) -> CategoricalColum
 def _create_features(
     fitted: dict[str, NumericFeature | CategoricalColumn],
     quantities: dict[str, NumericFeature],
-    inherited: dict[str, Feature],
-    has_lookup_weights: bool,
-    keeps_stale_inputs: bool,
 ) -> list[Feature]:
     """Share the inputs among the columns, and return the features in the order of `fitted`."""
     numeric = [item for item in fitted.values() if isinstance(item, NumericFeature)]
@@ -225,21 +184,10 @@ def _create_features(
     max_width = MAX_INPUT_WIDTH - len(fitted) - len(quantities)
     features: dict[str, Feature] = {
         feature.column: replace(feature, quantity=quantities.get(feature.column))
-        for feature in create_categorical_features(
-            columns, max_width, keeps_stale_inputs, has_lookup_weights
-        )
+        for feature in create_categorical_features(columns, max_width)
     }
-    for new in _limit_indicators(
-        numeric, MAX_INPUT_WIDTH - sum(f.width for f in features.values())
-    ):
-        if isinstance(old := inherited.get(new.column), NumericFeature):
-            levels = [level for level in old.levels if keeps_stale_inputs or level in new.levels]
-            new = replace(
-                old if any(old.outputs) else new,  # All outputs are 0 if the column had one value.
-                levels=tuple(dict.fromkeys([*levels, *new.levels])),
-                has_missing_indicator=old.has_missing_indicator or new.has_missing_indicator,
-            )
-        features[new.column] = new
+    free_width = MAX_INPUT_WIDTH - sum(feature.width for feature in features.values())
+    features |= {item.column: item for item in _limit_indicators(numeric, free_width)}
     return [features[name] for name in fitted if name in features]
 
 

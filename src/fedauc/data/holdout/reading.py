@@ -1,4 +1,4 @@
-"""Reads the held-out table: fits or extends the spec, and splits the rows."""
+"""Reads the held-out table: fits or inherits the spec, and splits the rows."""
 
 import logging
 from dataclasses import replace
@@ -15,7 +15,6 @@ from fedauc.data.encoding.days import is_named_as_time
 from fedauc.data.encoding.labels import LabelReader
 from fedauc.data.encoding.ranges import waive_changed_units
 from fedauc.data.errors import DataError
-from fedauc.data.features.inheritance import find_conflict, inherit_basis_counts
 from fedauc.data.features.spec import (
     FeatureSettings,
     FeatureSpec,
@@ -23,10 +22,11 @@ from fedauc.data.features.spec import (
     normalize_column_name,
 )
 from fedauc.data.features.split import resolve_reference_fraction
+from fedauc.data.fitting.coverage import inherit_spec, require_same_settings
 from fedauc.data.fitting.inference import TableBatches, is_named_as_code
 from fedauc.data.fitting.key_forms import select_key_forms
 from fedauc.data.fitting.profiling import profile_table
-from fedauc.data.fitting.spec_fitting import find_newly_hidden_column, fit_spec
+from fedauc.data.fitting.spec_fitting import fit_spec
 from fedauc.data.holdout.csv_confirmation import confirm_header
 from fedauc.data.holdout.parts import SplitHoldout, split_table
 from fedauc.data.splitting.hashed_table import HashedTable
@@ -67,19 +67,21 @@ def read_holdout(
     reference: str | Path | None = None,
     parent_spec: FeatureSpec | None = None,
     promoted_spec: FeatureSpec | None = None,
+    replaced_spec: FeatureSpec | None = None,
 ) -> SplitHoldout:
     """Encode the table with `spec`, else with the spec in the settings, else with a fitted one.
 
-    A fitted spec keeps the inputs of `parent_spec`, and adds the new columns and categories.
+    With `parent_spec`, the result has its features, unless they raise `UncoveredInputError`.
     The report rows include none that trained the models of these specs or of `promoted_spec`.
     A job may inherit their weights only if the result has no `warm_start_error`.
+    `replaced_spec` is that of a parent that the job cannot use. Its identifiers stay ignored, and
+    the settings may still name its columns.
     """
     if id_column:
         feature_settings = _ignore_id_column(feature_settings, id_column, label)
-    if (inherited := spec or parent_spec) and (
-        key := find_conflict(feature_settings, inherited, not spec)
-    ):
-        raise DataError(f"a warm start keeps the model's features, which contradict {key}")
+    inherited = spec or parent_spec
+    if parent_spec:
+        require_same_settings(parent_spec, feature_settings)
     settings = SplitSettings(
         resolve_reference_fraction(reference_fraction, reference is not None),
         id_column,
@@ -95,11 +97,10 @@ def read_holdout(
         )
     if split_column and time_column:
         raise DataError("split_column and time_column both select the rows' groups; remove one")
-    if spec:
-        updated_spec = feature_settings.create_spec(
-            spec.features, spec.ignored_columns, spec.has_lookup_weights
-        )
-        spec = msgspec.structs.replace(updated_spec, statistics=spec.statistics)
+    if known_spec := spec or (parent_spec if feature_settings.spec else None):
+        fields = known_spec.features, known_spec.ignored_columns, known_spec.has_lookup_weights
+        statistics = spec.statistics if spec else None
+        spec = msgspec.structs.replace(feature_settings.create_spec(*fields), statistics=statistics)
     elif feature_settings.spec:
         spec = feature_settings.create_spec(feature_settings.spec, {})
     known_columns = known_spec.column_names if (known_spec := spec or parent_spec) else []
@@ -112,7 +113,9 @@ def read_holdout(
 
     other_columns = [label, *settings.list_columns()]
     if spec is None:
-        selection = _select_candidates(dataset, other_columns, parent_spec, feature_settings)
+        selection = _select_candidates(
+            dataset, other_columns, feature_settings, parent_spec, replaced_spec
+        )
     else:
         selection = select_features(spec, other_columns)
     earlier_specs = list(filter(None, [inherited, promoted_spec]))
@@ -127,7 +130,6 @@ def read_holdout(
     optional_columns += feature_settings.optional
     table = HashedTable(*rows, dataset.list_columns() + optional_columns)
     require_keys(table, settings)
-    hidden_column = None
     if spec is None:
         named_columns = [*other_columns, *known_columns, *earlier_columns]
         named_columns += [*feature_settings.numeric, *feature_settings.categorical]
@@ -135,14 +137,14 @@ def read_holdout(
         named_columns += feature_settings.optional
         confirm_header(dataset, rows[0], label, label_values, named_columns)
         columns = exclude_columns(selection.columns, [label, *feature_settings.ignore])
-        spec = select_key_forms(fit_spec(rows[0], columns, feature_settings, parent_spec), *rows)
+        if parent_spec:
+            spec = inherit_spec(rows[0], columns, feature_settings, parent_spec)
+        else:
+            reasons = replaced_spec.ignored_columns if replaced_spec else {}
+            spec = select_key_forms(fit_spec(rows[0], columns, feature_settings, reasons), *rows)
         if id_column in spec.ignored_columns:
             reasons = spec.ignored_columns | {id_column: "it is the id_column"}
             spec = msgspec.structs.replace(spec, ignored_columns=reasons)
-    elif parent_spec:
-        spec = inherit_basis_counts(spec, parent_spec)
-    elif inherited:
-        hidden_column = find_newly_hidden_column(rows[0], spec, feature_settings)
     if spec.statistics is None:
         spec = msgspec.structs.replace(spec, statistics=profile_table(rows[0], spec, label))
     spec = waive_changed_units(spec, promoted_spec)
@@ -157,9 +159,6 @@ def read_holdout(
         separate = HashedTable(*reference_rows, reference_dataset.list_columns() + optional_columns)
         require_keys(separate, settings)
     holdout = split_table(table, separate, settings, spec, inherited, promoted_spec)
-    if hidden_column and not holdout.warm_start_error:  # A fixed layout can gain no buckets.
-        cause = f"lists rare values of column {hidden_column!r}, which features.public lacks"
-        holdout = replace(holdout, warm_start_error=cause)
     if promoted_spec:
         present = [*dataset.list_columns(), *promoted_spec.optional_columns]
         if missing := exclude_columns(promoted_spec.column_names, present):
@@ -191,16 +190,18 @@ def _add_columns(selection: Selection, columns: list[str]) -> Selection:
 def _select_candidates(
     dataset: Dataset,
     other_columns: list[str],
-    parent: FeatureSpec | None,
     settings: FeatureSettings,
+    parent: FeatureSpec | None,
+    replaced: FeatureSpec | None,
 ) -> Selection:
     """Select `other_columns`, the first of which is the label, and every possible feature."""
-    inherited = [*parent.column_names, *parent.ignored_columns] if parent else []
-    known_columns = exclude_columns(parent.column_names, settings.ignore) if parent else []
+    earlier = parent or replaced
+    inherited = [*earlier.column_names, *earlier.ignored_columns] if earlier else []
+    known_columns = parent.column_names if parent else []
     listed = [*settings.numeric, *settings.categorical, *settings.public]
     listed += exclude_columns(settings.ignore, inherited)
     unknown = exclude_columns(listed, dataset.list_columns())
-    unknown += exclude_columns(settings.optional, known_columns + dataset.list_columns())
+    unknown += exclude_columns(settings.optional, inherited + dataset.list_columns())
     for table in dataset.tables:
         table.require_columns(unknown)
     new_columns = exclude_columns(dataset.list_columns(), [*known_columns, *settings.ignore])

@@ -8,8 +8,9 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from fedauc.algorithms.factory import add_module_signature, transfer_weights
+from fedauc.algorithms.factory import add_module_signature
 from fedauc.algorithms.network import list_continuous_inputs
+from fedauc.data.features.spec import FeatureSpec
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.job import JobSpec
@@ -132,6 +133,8 @@ def read_snapshot_inputs(
     parent = reader.read_model(parent_version) if parent_version else None
     if parent and parent.model_settings != spec.model:
         raise SubmissionError(f"warm_start_version={parent.version} has another [model] table")
+    if parent and _describe_inputs(parent.feature_spec) != _describe_inputs(request.feature_spec):
+        raise SubmissionError(f"warm_start_version={parent.version} has other features")
     chunks = [
         proposed_chunks.get(digest) or reader.read_chunk(state.chunk_indexes[digest])
         for digest in request.list_reference_digests()
@@ -139,13 +142,13 @@ def read_snapshot_inputs(
 
     def create_snapshot() -> Snapshot:
         add_module_signature(spec.model, plan.input_width)  # Caches it for `create_job_record`.
-        weights = None
-        if parent:
-            specs = parent.feature_spec, request.feature_spec
-            weights = transfer_weights(spec.model, *specs, parent.weights)
-        return engine.create_initial_snapshot(plan, weights, chunks)
+        return engine.create_initial_snapshot(plan, parent.weights if parent else None, chunks)
 
     return create_snapshot
+
+
+def _describe_inputs(spec: FeatureSpec) -> object:
+    return spec.features, spec.has_lookup_weights
 
 
 def create_job_record(

@@ -123,7 +123,8 @@ def _compare_models(
         is_promoted, reason = False, f"{loss}; {reason}"
     if baseline.caveat and not is_promoted:
         reason += f"; its AUC is an upper bound: version {baseline.version} {baseline.caveat}"
-    promotion = Promotion(is_promoted, reason, baseline.version, baseline_auc, difference)
+    fields = baseline.version, baseline_auc, difference
+    promotion = Promotion(is_promoted, reason, *fields, is_worse=not is_promoted)
     if not is_promoted or job.spec.warm_start_version != baseline.version:
         return promotion
     if (chain_baseline := baseline.chain_baseline) is None:
@@ -132,12 +133,8 @@ def _compare_models(
     positive, negative = np.split(np.frombuffer(data, np.float32)[is_compared], [len(positive)])
     difference = compare_auc((positive, negative), scores, group_ids)
     if loss := next(_list_chain_losses((positive, negative), scores, difference), ""):
-        reason = (
-            f"over the warm starts since version {chain_baseline.version}, {loss}, so start cold"
-        )
-        return msgspec.structs.replace(
-            promotion, is_promoted=False, reason=f"{reason}; {promotion.reason}"
-        )
+        reason = f"over the warm starts since version {chain_baseline.version}, {loss}"
+        return Promotion(False, f"{reason}; {promotion.reason}", *fields, is_worse=True)
     return _keep_chain_baseline(promotion, chain_baseline.version, difference)
 
 

@@ -44,6 +44,7 @@ from fedauc.rounds.state.records import (
 )
 from fedauc.rounds.state.shared_rows import SharedRowCounter, create_shared_row_counter
 from fedauc.rounds.state.spilled_list import SpilledList, create_spilled_field
+from fedauc.rounds.state.warm_start_chain import find_cold_start_cause
 
 # At most this many other entries lie between a version and the mark or job start before it. They
 # can be another model's table, and reading gigabytes of that would stall the event loop.
@@ -200,7 +201,17 @@ class ModelState(msgspec.Struct):
             ),
             sum(pair[0] for pair in ceilings if pair),
             self.chain_baseline_version,
+            self._find_cold_start_cause(retrain) if self.promoted_version else "",
         )
+
+    def _find_cold_start_cause(self, retrain: Job | None) -> str:
+        former_members = {
+            member.name: self.accepted[index].base_version
+            for index, member in enumerate(self.roster)
+            if member.name in self.inactive_members and index in self.accepted
+        }
+        version = self.promoted_version
+        return find_cold_start_cause(self.find_job(version), version, retrain, former_members)
 
     def is_newest_job_loadable(self) -> bool:
         """Return whether there is a job, and this release can read its plan."""
@@ -356,8 +367,15 @@ class ModelState(msgspec.Struct):
         )
 
     def _start_job(self, job: Job, record: JobDescription) -> None:
+        job = replace(job, chain_start_version=job.start_version)
         if job.parent_version and 0 < job.parent_version <= self.version:
-            job = replace(job, has_member_rows=self.find_job(job.parent_version).has_member_rows)
+            parent = self.find_job(job.parent_version)
+            job = replace(
+                job,
+                has_member_rows=parent.has_member_rows,
+                chain_start_version=parent.chain_start_version,
+                warm_start_count=parent.warm_start_count + 1,
+            )
         self.jobs.append(replace(job, started_at=job.advanced_at))
         counter = create_shared_row_counter(record.feature_spec)
         self.job_state = JobState(snapshot_index=self.applied_index, shared_rows=counter)
@@ -410,7 +428,9 @@ class ModelState(msgspec.Struct):
                 column_faults=promotion.column_faults,
                 unneeded_columns=promotion.unneeded_columns,
             )
-        self._end_job(state="finished", promotion=promotion)
+        findings = (item for item in record.snapshot.findings if item.action == "excluded")
+        excluded_members = [self.roster[item.member_index].name for item in findings]
+        self._end_job(state="finished", promotion=promotion, excluded_members=excluded_members)
         if promotion and promotion.is_promoted:
             self.promoted_version, self.promotion_index = record.version, self.applied_index
             self.chain_baseline_version = promotion.chain_baseline_version
