@@ -94,7 +94,7 @@ def promote_versions(
                 version = generator.choice([versions[-2], generator.randint(1, job.last_version)])
                 versions.append(version)
                 start_time = time.time()
-                cluster.promote_version(version)
+                cluster.promote_version(version, force=True)
                 operation = Operation("operator", "promote", start_time, time.time(), version)
                 append_operation(path, operation)
 

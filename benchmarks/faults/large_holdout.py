@@ -45,7 +45,7 @@ async def run_jobs(directory: Path, arguments: argparse.Namespace) -> bool:
     async with run_deployment(directory, data, spec, arguments.workers) as deployment:
         client = deployment.client
         first = await run_job(client, deployment.spec)
-        await client.promote_version(first.last_version)
+        await client.promote_version(first.last_version, force=True)
         first_term = (await deployment.wait_until_healthy(first.last_version)).log.term
         start_time = time.monotonic()
         job = await run_job(client, replace(deployment.spec, holdout=str(large_path)))

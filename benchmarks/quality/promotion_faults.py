@@ -98,7 +98,7 @@ async def run_cases(directory: Path, arguments: argparse.Namespace) -> None:
                 flush=True,
             )
             if not is_first:
-                await client.promote_version(first.last_version)
+                await client.promote_version(first.last_version, force=True)
     print(dict(sorted(counts.items())))
 
 

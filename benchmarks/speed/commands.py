@@ -137,7 +137,7 @@ class Benchmark:
             self.time_call("Cluster.get_model", partial(cluster.get_model, job.last_version))
             model = cluster.get_model(job.start_version + 1)
         api.save_model(model, self.directory / "first.safetensors")
-        self.time_command("promote", f"{job.last_version} {OPERATOR}")
+        self.time_command("promote", f"{job.last_version} --force {OPERATOR}")
         self.time_command("export", f"--output model.safetensors {OPERATOR}")
         for name in "status", "members", "job list", "job status", "job report", "history", "audit":
             self.time_command(name, OPERATOR)

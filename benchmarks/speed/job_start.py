@@ -48,7 +48,7 @@ class TimedCluster(AsyncCluster):
                 if not is_full:
                     break
         job = progress.status.job if is_full else await self.cancel_job(job.job_id)
-        await self.promote_version(job.last_version)
+        await self.promote_version(job.last_version, force=True)
         return times
 
     async def _call_leader(self, request: api.OperatorRequest, result_type: Any) -> Any:

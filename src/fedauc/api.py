@@ -10,6 +10,7 @@ from fedauc.client.scoring.evaluation import Comparison, Evaluation, compare_mod
 from fedauc.data.csv.settings import CsvSettings
 from fedauc.errors import FedaucError
 from fedauc.evaluation.result import EvaluationResult
+from fedauc.member.approval import Review, approve_candidate, review_candidate, roll_back_model
 from fedauc.member.consent import extend_consent
 from fedauc.member.trained_rows import TrainedRowNotes
 from fedauc.protocol.audit import AuditEvent
@@ -49,16 +50,20 @@ __all__ = [
     "Predictor",
     "Progress",
     "Promotion",
+    "Review",
     "StagedJob",
     "TrainedModel",
     "TrainedRowNotes",
     "VersionSummary",
+    "approve_candidate",
     "compare_models",
     "evaluate_model",
     "export_onnx",
     "extend_consent",
     "load_model",
     "predict_table",
+    "review_candidate",
+    "roll_back_model",
     "save_model",
 ]
 

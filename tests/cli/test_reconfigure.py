@@ -57,7 +57,9 @@ def runbook(shared_runbook):
     """After each test, the cluster has its history, and commits."""
     digests = shared_runbook.list_digests(1)
     yield shared_runbook
-    shared_runbook.client.promote_version(1 + (shared_runbook.client.get_promoted_version() == 1))
+    shared_runbook.client.promote_version(
+        1 + (shared_runbook.client.get_promoted_version() == 1), force=True
+    )
     assert shared_runbook.list_digests(1) == digests
 
 
@@ -136,7 +138,7 @@ def test_archive_outage_stops_reports_and_changes_until_it_ends(runbook):
     unmounted = archive.rename(runbook.root / "unmounted")
     with ThreadPoolExecutor(1) as executor:
         try:
-            promotion = executor.submit(runbook.client.promote_version, 3)
+            promotion = executor.submit(runbook.client.promote_version, 3, force=True)
             wait_until(lambda: archive.as_uri() in str(runbook.client.get_replica_statuses()))
             assert "check the URL and any mount" in run_failing_change(runbook)
             assert not promotion.done()

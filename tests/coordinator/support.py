@@ -79,7 +79,9 @@ class RecordingClient(ClusterConnection):
                 submission,
                 api.Enroll([Enrollment("bank_0", 1, (random.randrange(50, 60), 200))]),
                 api.CancelJob(len(self.state.jobs) + random.randrange(2)),
-                api.PromoteVersion(random.choice([1, 2, self.state.version + 1]), attempt_id),
+                api.PromoteVersion(
+                    random.choice([1, 2, self.state.version + 1]), attempt_id, force=True
+                ),
             ]
         )
 

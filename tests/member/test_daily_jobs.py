@@ -66,7 +66,7 @@ def test_bad_uploads_are_named_and_members_follow_the_promoted_model(tmp_path):
         accepted = {event["base_version"] for event in events if event.get("status") == "accepted"}
         assert accepted <= sent and len(accepted) == first[honest].update_count > 0
 
-        cluster.client.promote_version(2)
+        cluster.client.promote_version(2, force=True)
         wait_until(
             lambda: load_model(directory / "model.safetensors") == get_member_model(cluster, 2)
         )

@@ -38,7 +38,7 @@ def wait_for_model(cluster, version):
 
 
 def test_running_member_repairs_a_zeroed_sector(cluster, tmp_path):
-    cluster.client.promote_version(2)
+    cluster.client.promote_version(2, force=True)
     path = wait_for_model(cluster, 2)
     # The damage is checked on a copy, because the member may repair its own file at once.
     (copy := tmp_path / path.name).write_bytes(path.read_bytes()[:-512] + bytes(512))
@@ -48,13 +48,13 @@ def test_running_member_repairs_a_zeroed_sector(cluster, tmp_path):
 
 
 def test_member_that_reaches_only_a_deposed_leader_keeps_the_newer_promotion(cluster, tmp_path):
-    cluster.client.promote_version(1)
+    cluster.client.promote_version(1, force=True)
     wait_for_model(cluster, 1)
     leader_id = cluster.get_leader().replica_id
     with ExitStack() as stack:
         cluster.processes[leader_id].send_signal(signal.SIGSTOP)  # Its workers keep answering.
         stack.callback(cluster.processes[leader_id].send_signal, signal.SIGCONT)
-        cluster.client.promote_version(3)
+        cluster.client.promote_version(3, force=True)
         directory = tmp_path / "members" / MEMBER_NAME
         copy_live_directory(wait_for_model(cluster, 3).parent, directory)
         config, closed_port = load_member_config(directory), reserve_port(stack)

@@ -25,7 +25,7 @@ def test_models_split_has_only_its_rule_and_one_table_digest(tmp_path, monkeypat
     with run_cluster(tmp_path) as cluster:
         spec = JobSpec(holdout=cluster.holdout, rounds=2, promote=False)
         cluster.client.wait_for_job(cluster.client.submit_job(spec).job_id)
-        cluster.client.promote_version(2)
+        cluster.client.promote_version(2, force=True)
         member_directory = min((cluster.directory / "members").glob("*/"))
         wait_until((model_path := member_directory / "model.safetensors").exists)
         delivered, fetched = load_model(model_path), cluster.client.get_model()

@@ -58,7 +58,9 @@ def test_member_writes_only_to_its_state_directory_and_reports_its_health(cluste
         for name in "consent.toml", "renewed-certificate.pem":
             wait_until((state_directory / name).exists)
         cluster.wait_for_versions(1)
-        cluster.client.promote_version(cluster.client.cancel_job(job.job_id).last_version)
+        cluster.client.promote_version(
+            cluster.client.cancel_job(job.job_id).last_version, force=True
+        )
         wait_until((state_directory / "model.safetensors").exists)
         assert cluster.run_command("reconfigure", cluster.directory, "--yes").returncode == 0
         wait_until((state_directory / "generation.json").exists)

@@ -57,7 +57,7 @@ class Operator:
             with suppress(FedaucError):
                 if draw < 0.01 and self._newest_version:
                     version = self._random.randint(1, self._newest_version)
-                    cluster.promote_version(version, name)
+                    cluster.promote_version(version, name, force=True)
                     self._write_event("promoted", version=version, start_time=start_time)
                 elif draw < 0.02:
                     cluster.erase_tables(datetime.now(UTC))

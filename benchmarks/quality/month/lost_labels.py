@@ -54,7 +54,7 @@ async def run_cases(directory: Path, arguments: argparse.Namespace) -> None:
                 "findings": [item.text for item in member.data_findings if not item.is_steady],
             }
             print(json.dumps(result), flush=True)
-            await client.promote_version(first.last_version)
+            await client.promote_version(first.last_version, force=True)
 
 
 def main() -> None:

@@ -1,15 +1,15 @@
 """`fedauc allow`."""
 
-from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from fedauc.cli.options import MemberDirectory, MemberModelName
 from fedauc.errors import escape_text
 
 
 def update_consent(
-    directory: Annotated[Path, typer.Argument(help="A member directory from `fedauc enroll`.")],
+    directory: MemberDirectory,
     column: Annotated[
         list[str] | None, typer.Option(help="Let jobs use this column too. Repeatable.")
     ] = None,
@@ -18,9 +18,7 @@ def update_consent(
         list[str] | None,
         typer.Option(help="Use partitions despite this finding, as in `scale:amount`. Repeatable."),
     ] = None,
-    model: Annotated[
-        str | None, typer.Option(help="The named model. Required if member.toml has several.")
-    ] = None,
+    model: MemberModelName = None,
 ) -> None:
     """Show or extend what a member consents to. A running member needs no restart."""
     from fedauc.member.consent import extend_consent

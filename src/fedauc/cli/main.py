@@ -10,6 +10,7 @@ import typer
 from fedauc import __version__
 from fedauc.cli import coordinator, export, history, job, member, predict, status, synth, verify
 from fedauc.cli.allow import update_consent
+from fedauc.cli.approval import approve_model, restore_model, show_review
 from fedauc.cli.audit import show_audit
 from fedauc.cli.demo import run_demo
 from fedauc.cli.enroll import enroll_identity
@@ -45,6 +46,9 @@ app.command("coordinator")(coordinator.run_coordinator)
 app.command("worker")(run_worker_host)
 app.command("member")(member.run_member)
 app.command("allow")(update_consent)
+app.command("review")(show_review)
+app.command("approve")(approve_model)
+app.command("rollback")(restore_model)
 app.add_typer(job.app, name="job")
 app.command("status")(status.show_status)
 app.command("members")(show_members)

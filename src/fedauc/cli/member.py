@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from fedauc.cli.options import print_error
+from fedauc.cli.options import MemberData, MemberDirectory, print_error
 from fedauc.errors import FedaucError
 
 if TYPE_CHECKING:
@@ -15,11 +15,8 @@ if TYPE_CHECKING:
 
 
 def run_member(
-    directory: Annotated[Path, typer.Argument(help="A member directory from `fedauc enroll`.")],
-    data: Annotated[
-        str | None,
-        typer.Option(help="A file, directory, glob or URL. Overrides member.toml."),
-    ] = None,
+    directory: MemberDirectory,
+    data: MemberData = None,
     check: Annotated[
         bool,
         typer.Option("--check", help="Test the connections and files, send no data, and exit."),

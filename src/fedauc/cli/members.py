@@ -8,11 +8,12 @@ from fedauc.cli.options import (
     print_json,
     print_table,
 )
+from fedauc.cli.status import describe_served_model
 from fedauc.pki.identity import DEFAULT_MODEL
 
 
 def show_members(operator: OperatorDirectory, is_json_output: JsonOutput = False) -> None:
-    """Show each member's release, last connection, certificate expiry and refusal."""
+    """Show each member's release, model in use, last connection, expiry and refusal."""
     with open_cluster(operator) as cluster:
         members = cluster.list_members()
     if is_json_output:
@@ -24,6 +25,10 @@ def show_members(operator: OperatorDirectory, is_json_output: JsonOutput = False
             member.name,
             *[", ".join(member.models)] * has_named_models,
             member.release,
+            "; ".join(
+                f"{name}: " * has_named_models + describe_served_model(served)
+                for name, served in member.served_models.items()
+            ),
             "now" if member.is_connected else format_time(member.last_connected_at) or "never",
             format_time(member.expires_at),
             member.refusal or (member.renewal and f"renewal {member.renewal}"),
@@ -34,6 +39,7 @@ def show_members(operator: OperatorDirectory, is_json_output: JsonOutput = False
         "member",
         *["models"] * has_named_models,
         "release",
+        "serves",
         "connected (UTC)",
         "expires (UTC)",
         "detail",

@@ -19,6 +19,13 @@ OperatorDirectory = Annotated[
     ),
 ]
 ModelName = Annotated[str, typer.Option("--model", help="The named model.")]
+MemberDirectory = Annotated[Path, typer.Argument(help="A member directory from `fedauc enroll`.")]
+MemberModelName = Annotated[
+    str | None, typer.Option(help="The named model. Required if member.toml has several.")
+]
+MemberData = Annotated[
+    str | None, typer.Option(help="A file, directory, glob or URL. Overrides member.toml.")
+]
 JsonOutput = Annotated[bool, typer.Option("--json", help="Print JSON for programs.")]
 
 

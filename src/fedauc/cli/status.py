@@ -13,6 +13,7 @@ from fedauc.pki.identity import DEFAULT_MODEL
 
 if TYPE_CHECKING:
     from fedauc.protocol.operator_messages import ReplicaStatus
+    from fedauc.protocol.promoted_model import ServedModel
     from fedauc.replication.contract.generation import Generation
 
 JOB_TIMEOUT_SECONDS = 10.0
@@ -87,6 +88,7 @@ def _print_replicas(
     if source := max(statuses, key=lambda status: status.is_serving, default=None):
         for warning in filter(None, (item.warning for item in source.certificate_expiries)):
             print(escape_text(warning))
+        _print_serving_groups(source)
     host_rows: list[list[object]] = [
         [
             escape_text(host.name),
@@ -101,6 +103,23 @@ def _print_replicas(
     if host_rows:
         print()
         print_table(["worker host", "address", "workers", "members", "detail"], host_rows)
+
+
+def _print_serving_groups(status: "ReplicaStatus") -> None:
+    rows: list[list[object]] = [
+        [item.model_name, describe_served_model(item.served), item.member_count, item.member_names]
+        for item in status.serving_groups
+    ]
+    if status.model_versions and rows:
+        print()
+        print_table(["model", "served version", "members", "names"], rows)
+
+
+def describe_served_model(served: "ServedModel | None") -> str:
+    if served is None:
+        return "not reported"
+    candidate = f", candidate {served.candidate_version}" if served.candidate_version else ""
+    return f"{served.version or 'none'}{candidate}"
 
 
 def _describe_versions(status: "ReplicaStatus") -> str:

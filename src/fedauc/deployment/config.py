@@ -16,6 +16,7 @@ import tomli_w
 from msgspec import Meta
 
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
+from fedauc.data.storage.locations import join_location
 from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
 from fedauc.files import write_private_file
@@ -169,6 +170,9 @@ class MemberConfig(ClientConfig, kw_only=True):
     allowed_modules: list[str] = []
     # Where samples of the partitions are kept between jobs. With "off", each job reads every file.
     cache: Literal["disk", "memory", "off"] = "disk"
+    # A promotion then arrives as a candidate. It is off because a bank must then run `fedauc
+    # approve` after each daily job (journal/decisions/bank-approval.md).
+    require_approval: bool = False
     job_minimums: JobMinimums | None = None  # None selects the defaults.
     models: dict[ModelName, ModelSource] = {}  # The other models that this member joins.
     # Receives every file that the member writes, so that `directory` can be read-only.
@@ -195,6 +199,18 @@ class MemberConfig(ClientConfig, kw_only=True):
     def log_name(self) -> str:
         name = self.credentials.identity.name
         return name if self.model_name == DEFAULT_MODEL else f"{name} ({self.model_name})"
+
+    def get_source(self) -> str:
+        if self.data is None:
+            raise ConfigError("no data is configured; pass --data or set `data` in member.toml")
+        return join_location(self.directory, self.data)
+
+    def select_one_model(self, name: str | None) -> "MemberConfig":
+        """Like `select_model`. `name` may be None if the member has only one model."""
+        if self.models and name is None:
+            names = ", ".join(dict.fromkeys([self.model_name, *self.models]))
+            raise ConfigError(f"member.toml has several models; name one of {names} with --model")
+        return self.select_model(name or self.model_name)
 
     def select_proxy(self, host: str) -> str | None:
         """Return `proxy`, or else the environment's proxy for `host`."""
@@ -265,7 +281,8 @@ def encode_config(config: Config) -> bytes:
         key: value
         for key, value in fields.items()
         if key != "directory" and value not in (None, {})
-        if (key, value) not in [("model_name", DEFAULT_MODEL), ("requires_archive_choice", False)]
+        if (key, value) != ("model_name", DEFAULT_MODEL)
+        if value or key not in ("requires_archive_choice", "require_approval")
     }
     return tomli_w.dumps(stored).encode()
 

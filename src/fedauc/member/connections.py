@@ -21,8 +21,10 @@ from fedauc.protocol.member_messages import (
     format_model_path,
     is_upload_message,
 )
+from fedauc.protocol.promoted_model import ServedModel
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Connection, Limits, maintain_connection
+from fedauc.transport.protocol_headers import SERVED_MODEL_PROTOCOL, read_protocols
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +53,8 @@ class ReplicaConnections:
         self._renewer = CertificateRenewer(config.credentials, is_idle)
         self._host_dialers: dict[int, asyncio.Task[None]] = {}
         self._logged_errors: dict[str, str] = {}
+        self.served_model = ServedModel(0)
+        self._reported_models: dict[Connection, ServedModel | None] = {}
 
     async def run(self) -> None:
         """Stay connected to the pinned generation's replicas until cancelled."""
@@ -61,6 +65,13 @@ class ReplicaConnections:
         finally:
             for dialer in self._host_dialers.values():
                 dialer.cancel()
+
+    def report_model(self, served: ServedModel) -> None:
+        self.served_model = served
+        for connection, reported in list(self._reported_models.items()):
+            if reported != served:
+                self._reported_models[connection] = served
+                connection.send(encode_message(served))
 
     def is_sending(self, replica_id: int) -> bool:
         connection = self.routes.selected.get(replica_id)
@@ -85,6 +96,7 @@ class ReplicaConnections:
         def accept_connection(connection: Connection) -> None:
             def handle_close(reason: str) -> None:
                 self._log_error(server, reason)
+                self._reported_models.pop(connection, None)
                 routes.remove_connection(replica_id, connection)
 
             def handle_data(data: bytes) -> None:
@@ -108,6 +120,9 @@ class ReplicaConnections:
             routes.add_connection(replica_id, connection, is_direct=host is None)
             self._on_connection(connection)
             self._renewer.add_connection(connection)
+            if not host and SERVED_MODEL_PROTOCOL in read_protocols(connection.peer_headers):
+                self._reported_models[connection] = None
+                self.report_model(self.served_model)
             if self._logged_errors.pop(server, None):
                 logger.info("%s: connected to %s", self._name, server)
 

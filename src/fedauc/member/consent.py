@@ -185,11 +185,7 @@ def extend_consent(
     model_name: str | None = None,
 ) -> Consent:
     """Add to the labels, columns and waived findings of one model."""
-    config = load_member_config(Path(directory))
-    if config.models and model_name is None:
-        names = ", ".join(dict.fromkeys([config.model_name, *config.models]))
-        raise ConsentError(f"each model has its own consent; name one of {names} with --model")
-    config = config.select_model(model_name or config.model_name)
+    config = load_member_config(Path(directory)).select_one_model(model_name)
     require_moved_consent(config)
     columns, findings = list_names(columns), list_names(findings)
     for finding in findings:

@@ -28,7 +28,6 @@ from fedauc.data.partitions.samples import (
 )
 from fedauc.data.splitting.report_filter import compute_sample_match_rate, estimate_shared_count
 from fedauc.data.storage.base import Revision, StorageError
-from fedauc.data.storage.locations import join_location
 from fedauc.data.storage.sources import (
     SourceFiles,
     create_empty_source_error,
@@ -36,7 +35,7 @@ from fedauc.data.storage.sources import (
     scan_source,
 )
 from fedauc.data.tables.reading import open_table
-from fedauc.deployment.config import ConfigError, MemberConfig
+from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError, escape_text
 from fedauc.member.cache_directory import CACHE_DIRECTORY, CacheDirectory, JobRequest
 from fedauc.member.consent import CONSENT_FILE, Consent, ConsentError, load_consent, modify_consent
@@ -116,9 +115,7 @@ class DataLoader:
         self, config: MemberConfig, is_read_only: bool = False, has_reserve: bool = False
     ) -> None:
         """`is_read_only` leaves the cache directory to the member process that may be running."""
-        if config.data is None:
-            raise ConfigError("no data is configured; pass --data or set `data` in member.toml")
-        self.source = join_location(config.directory, config.data)
+        self.source = config.get_source()
         self._config = config
         self._history = load_history(config.state_directory)
         self._unsaved_consent = Consent()  # Holds the pins until they are in the file.

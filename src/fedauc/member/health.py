@@ -56,11 +56,14 @@ def _is_ready(member: Member) -> bool:
 def _list_gauges(member: Member) -> list[tuple[str, str, float]]:
     session, expires_at = member.session, member.config.credentials.identity.expires_at
     job_id = session.assignment.job_id if session.assignment else 0
+    served = member.replicas.served_model
     return [
         ("ready", "1 if it has examined its files and reaches a leader.", _is_ready(member)),
         ("connected_replicas", "Replicas to which it is connected.", len(member.connections)),
         ("job", "The ID of its running job, or 0.", job_id),
         ("declined", "1 if it cannot take part in that job.", session.has_declined(job_id)),
         ("version", "The newest version seen.", session.model.version if session.model else 0),
+        ("served_version", "The version of model.safetensors, or 0.", served.version),
+        ("candidate_version", "One that waits for approval, or 0.", served.candidate_version),
         ("certificate_expiry_timestamp_seconds", "Unix time.", expires_at),
     ]

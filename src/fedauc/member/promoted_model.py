@@ -2,12 +2,14 @@
 
 The member keeps the newest promotion in memory, and makes the file equal to it: at once, and then
 at intervals, so that a failed write or a damaged file is repaired without the cluster. A model that
-a restore has discarded is renamed and never deleted, because it may be the last copy.
+a restore has discarded is renamed and never deleted, because it may be the last copy. With
+`require_approval`, that file is only a candidate: see approval.py.
 """
 
 import asyncio
 import logging
 from collections import deque
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
@@ -18,6 +20,7 @@ from fedauc.client.model_file import TrainedModel, load_model, save_model
 from fedauc.errors import FedaucError, describe_error
 from fedauc.protocol.promoted_model import (
     PromotedModel,
+    ServedModel,
     compute_model_digest,
     decode_stored_model,
     encode_stored_model,
@@ -26,7 +29,7 @@ from fedauc.protocol.stored_model import StoredModel
 
 logger = logging.getLogger(__name__)
 
-MODEL_FILE = "model.safetensors"
+MODEL_FILE, CANDIDATE_FILE = "model.safetensors", "candidate.safetensors"
 CHECK_INTERVAL_SECONDS = 10.0
 MAX_RECENT_PROMOTIONS = 8
 
@@ -85,10 +88,10 @@ class PromotionFollower:
     def observe_write(self, promoted: PromotedModel) -> None:
         """Called on the event loop after each write, for a subclass that records it."""
 
-    async def maintain_store(self) -> None:
+    async def maintain_store(self, on_check: Callable[[], Awaitable[None]] | None = None) -> None:
         """Run until cancelled."""
         while True:
-            is_decided = self.promoted.log_index or self._is_withdrawn
+            is_decided = self.promoted.data or self._is_withdrawn
             timeout_seconds = CHECK_INTERVAL_SECONDS if is_decided else None
             with suppress(TimeoutError):
                 async with asyncio.timeout(timeout_seconds):
@@ -96,13 +99,16 @@ class PromotionFollower:
             self._has_changed.clear()
             if promoted := await asyncio.to_thread(self.update_store):
                 self.observe_write(promoted)
+            if on_check:
+                await on_check()
 
 
 class ModelFile:
     """The `ModelStore` in a member's directory."""
 
-    def __init__(self, directory: Path) -> None:
-        self._path = directory / MODEL_FILE
+    def __init__(self, directory: Path, name: str = MODEL_FILE) -> None:
+        self.model: TrainedModel | None = None  # As of the last read or write.
+        self._path = directory / name
         self._cached_digest = self._cached_data = b""  # Of the file's bytes, and their model.
         # The written model as it arrived, by its digest here. A newer release has further fields.
         self._received: dict[bytes, bytes] = {}
@@ -111,20 +117,23 @@ class ModelFile:
     def read_model(self) -> bytes:
         try:
             if (digest := self._compute_file_digest()) != self._cached_digest:
-                model = msgspec.convert(load_model(self._path), StoredModel, from_attributes=True)
-                data = encode_stored_model(model)
+                model = load_model(self._path)
+                stored = msgspec.convert(model, StoredModel, from_attributes=True)
+                data = encode_stored_model(stored)
                 self._cached_data = self._received.get(compute_model_digest(data), data)
-                self._cached_digest = digest
+                self._cached_digest, self.model = digest, model
         except (OSError, FedaucError, msgspec.ValidationError):
+            self._cached_digest, self.model = b"", None
             return b""
         return self._cached_data
 
     def write_model(self, promoted: PromotedModel) -> bool:
         try:
             model = decode_stored_model(promoted.data)
-            save_model(TrainedModel(**msgspec.structs.asdict(model)), self._path)
+            save_model(trained := TrainedModel(**msgspec.structs.asdict(model)), self._path)
             self._received = {compute_model_digest(encode_stored_model(model)): promoted.data}
-            self._cached_digest = b""  # The file may be damaged before it is read again.
+            # The file may be damaged before it is read again.
+            self._cached_digest, self.model = b"", trained
         except (OSError, FedaucError, msgspec.DecodeError) as error:
             # An `OSError` names the temporary file, which differs in each attempt.
             reason = getattr(error, "strerror", None) or describe_error(error)
@@ -140,9 +149,27 @@ class ModelFile:
         try:
             digest = self._compute_file_digest().hex()[:16]
             path = self._path.rename(self._path.with_stem(f"discarded-{digest}"))
+            self._cached_digest, self.model = b"", None
             logger.warning("the restored cluster has no promoted model; the old one is %s", path)
         except OSError as error:
             logger.warning("cannot rename the discarded model %s: %s", self._path, error.strerror)
 
     def _compute_file_digest(self) -> bytes:
         return compute_model_digest(self._path.read_bytes())
+
+
+class ModelFiles:
+    """The files of the newest promotion and of the model in use, which may be the same file."""
+
+    def __init__(self, directory: Path, requires_approval: bool) -> None:
+        self.served = ModelFile(directory)
+        self.promoted = ModelFile(directory, CANDIDATE_FILE) if requires_approval else self.served
+
+    def read_versions(self) -> ServedModel:
+        if self.served is not self.promoted:  # `PromotionFollower` reads only the other file.
+            self.served.read_model()
+        served, promoted = self.served.model, self.promoted.model
+        return ServedModel(
+            served.version if served else 0,
+            promoted.version if promoted and promoted != served else 0,
+        )

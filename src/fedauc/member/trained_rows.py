@@ -324,6 +324,12 @@ class TrainedRowNotes:
                 rows = (rows or TrainedRows(set())).merge_rows(note)  # It sorts format 1.
         return TrainedRowFilter(spec, rows, TrainedRows(set())) if rows else None
 
+    def list_earlier_files(self, version: int) -> set[str]:
+        """Return the checksums of the files of each job that began before `version`."""
+        with self._lock:
+            names = [name for name in self._list_job_ids() if int(name[:10]) < version]
+            return {checksum for name in names for checksum in self._read_note(name).files}
+
     def _list_job_ids(self) -> dict[str, int]:
         """Return them by the names of the notes."""
         names = {path.name for path in self._directory.glob(_NAME_PATTERN)} | {*self._unsaved}

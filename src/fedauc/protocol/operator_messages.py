@@ -20,6 +20,7 @@ from fedauc.protocol.audit import Author
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec, Name
 from fedauc.protocol.member_messages import MAX_REASON_LENGTH
+from fedauc.protocol.promoted_model import ServedModel
 from fedauc.replication.contract.interface import LogStatus
 
 MAX_MEMBER_COUNT = 20_000
@@ -197,6 +198,16 @@ class MemberSummary(msgspec.Struct, frozen=True):
     expires_at: float | None = None  # Of the certificate that it last presented.
     renewal: str = ""  # "requested" or "signed", until it connects with its new key.
     models: list[str] = []  # Those in which the log has it.
+    served_models: dict[str, ServedModel] = {}  # As it last reported them, by model name.
+
+
+class ServingGroup(msgspec.Struct, frozen=True):
+    """The active members of a model that have last reported the same versions."""
+
+    model_name: str
+    served: ServedModel | None  # None if they have reported none.
+    member_count: int
+    member_names: str  # The first few.
 
 
 class CertificateExpiry(msgspec.Struct, frozen=True):
@@ -240,6 +251,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     erasure: ErasureProgress = ErasureProgress()
     disk_warning: str = ""  # If its disk is nearly full, or as the leader it refuses jobs.
     model_versions: dict[str, int] = {}  # As `version`, for each model that has a version.
+    serving_groups: list[ServingGroup] = []  # The largest ones of each model.
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -505,6 +517,7 @@ class PromoteVersion(ConditionalRequest, frozen=True):
     version: int
     attempt_id: Name  # Keeps a retry from undoing a later promotion.
     model_name: str = DEFAULT_MODEL
+    force: bool | None = None  # Also if the version is unfinished or clearly worse.
 
 
 class ListAuditEvents(Request, frozen=True):

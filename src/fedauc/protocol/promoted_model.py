@@ -10,7 +10,7 @@ from typing import Annotated
 import msgspec
 
 from fedauc.protocol.compressed_spec import IGNORABLE_SPEC_FIELDS
-from fedauc.protocol.message import Message
+from fedauc.protocol.message import Message, Number
 from fedauc.protocol.stored_model import StoredModel
 from fedauc.wire import decode_strictly, encode_instruction
 
@@ -23,6 +23,13 @@ class PromotedModel(Message, frozen=True):
     log_index: int
     digest: ModelDigest  # Empty while the leader waits for a repair of the version's log entry.
     data: bytes  # An encoded `StoredModel`. Empty if the member's `Subscribe` named `digest`.
+
+
+class ServedModel(Message, frozen=True):
+    """A member sends it on every connection, when that opens and when a field changes."""
+
+    version: Number  # Of its model.safetensors, or 0 if it has no readable one.
+    candidate_version: Number = 0  # Of another model that waits for the bank's approval, or 0.
 
 
 NO_PROMOTION = PromotedModel(0, b"", b"")  # Sent only to a member that has a model.

@@ -254,7 +254,8 @@ class _Simulation:
         if self._is_audited and job.promotion and job.promotion.is_promoted:
             for version in (job.start_version + 1, job.last_version):
                 await self._watchdog.supervise_task(
-                    self._client.promote_version(version), lambda: "a promotion is not committed"
+                    self._client.promote_version(version, force=True),
+                    lambda: "a promotion is not committed",
                 )
                 await self._inspect_model_files()
 

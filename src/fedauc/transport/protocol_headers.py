@@ -11,7 +11,8 @@ from fedauc import __version__
 from fedauc.pki.identity import Role
 
 # A release adds a protocol for members and operators to the earlier ones. Servers have only one.
-CLIENT_PROTOCOLS, SERVER_PROTOCOLS = ("client-5",), ("server-6",)
+SERVED_MODEL_PROTOCOL = "client-6"  # client-5 with the message `ServedModel`.
+CLIENT_PROTOCOLS, SERVER_PROTOCOLS = ("client-5", SERVED_MODEL_PROTOCOL), ("server-6",)
 MISMATCH_PREFIX = "the releases have no common protocol: "
 _RELEASE_HEADER, _PROTOCOLS_HEADER = "Fedauc-Release", "Fedauc-Protocols"
 _MAX_RELEASE_LENGTH = 40
@@ -26,11 +27,14 @@ def read_release(headers: Headers) -> str:
     return "".join(headers.get_all(_RELEASE_HEADER))[:_MAX_RELEASE_LENGTH] or "0.4.0 or earlier"
 
 
+def read_protocols(headers: Headers) -> set[str]:
+    return set(" ".join(headers.get_all(_PROTOCOLS_HEADER)).split())
+
+
 def describe_mismatch(own_role: Role, peer_role: Role, peer_headers: Headers) -> str:
     """Return why the parties cannot talk, or "" if they can."""
     are_servers = {own_role, peer_role} <= {"replica", "worker"}
-    peer_protocols = " ".join(peer_headers.get_all(_PROTOCOLS_HEADER)).split()
-    if set(SERVER_PROTOCOLS if are_servers else CLIENT_PROTOCOLS).intersection(peer_protocols):
+    if read_protocols(peer_headers) & set(SERVER_PROTOCOLS if are_servers else CLIENT_PROTOCOLS):
         return ""
     return (
         f"{MISMATCH_PREFIX}the {peer_role} runs fedauc {read_release(peer_headers)} and the "

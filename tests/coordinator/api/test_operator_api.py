@@ -48,7 +48,7 @@ def test_unanswered_promotion_does_not_undo_a_later_one(is_concurrent):
         client = RecordingClient()
         client.is_delaying = True
         for version in 1, 2:
-            request = api.PromoteVersion(version, str(version))
+            request = api.PromoteVersion(version, str(version), force=True)
             call = asyncio.create_task(client.call_leader(request, object))
             while len(client.copies) < version and not call.done():
                 await asyncio.sleep(0)
@@ -98,13 +98,13 @@ def test_promote_names_the_version_that_it_replaced(monkeypatch, capsys):
     def call_leader(request):
         return asyncio.run(client.call_leader(request, object))
 
-    def promote_after_other_operator(version, model_name):
-        call_leader(api.PromoteVersion(2, "other"))
-        return call_leader(api.PromoteVersion(version, "own"))
+    def promote_after_other_operator(version, model_name, force):
+        call_leader(api.PromoteVersion(2, "other", force=True))
+        return call_leader(api.PromoteVersion(version, "own", force=True))
 
     client.system.start_job(rounds=2)
     client.system.send_updates()
-    call_leader(api.PromoteVersion(1, "first"))
+    call_leader(api.PromoteVersion(1, "first", force=True))
     cluster = SimpleNamespace(
         get_promoted_version=partial(call_leader, api.GetPromotedVersion()),
         promote_version=promote_after_other_operator,
@@ -145,7 +145,10 @@ def test_repeated_chunk_is_answered_if_a_job_starts_in_the_same_commit():
 # Operators' requests that overlap another operator's change.
 
 
-REQUESTS = {VersionPromoted: api.PromoteVersion(1, "attempt"), JobAborted: api.CancelJob(2)}
+REQUESTS = {
+    VersionPromoted: api.PromoteVersion(1, "attempt", force=True),
+    JobAborted: api.CancelJob(2),
+}
 
 
 @pytest.mark.parametrize(

@@ -121,10 +121,10 @@ def test_revocation_takes_effect_while_earlier_entries_wait_for_replication(auth
         log.has_majority = False  # Heartbeats confirm reads while the entries wait for a sync.
         for serial, request in [
             (1001, api.PutChunk(b"chunk")),
-            (1001, api.PromoteVersion(1, "earlier", read_index=2**60)),
-            (1001, api.PromoteVersion(2, "waiting", read_index=2**60)),
+            (1001, api.PromoteVersion(1, "earlier", read_index=2**60, force=True)),
+            (1001, api.PromoteVersion(2, "waiting", read_index=2**60, force=True)),
             (author_serial, api.Revoke([], [revocation])),
-            (1001, api.PromoteVersion(2, "later", read_index=2**60)),
+            (1001, api.PromoteVersion(2, "later", read_index=2**60, force=True)),
             (1001, api.Revoke([1002], [KeyChange("operator", "1000", 8)])),
         ]:
             send_request(client, create_connection(serial), request)

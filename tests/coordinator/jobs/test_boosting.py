@@ -109,7 +109,7 @@ def test_member_file_and_export_score_as_the_promoted_version(
     model, table = cluster.client.get_model(version), pq.read_table(cluster.holdout)
     assert count_rules(model)
     expected = predict_table(model, table)
-    cluster.client.promote_version(version)
+    cluster.client.promote_version(version, force=True)
     path = cluster.directory / "members" / "member_0000" / MODEL_FILE
     wait_until(lambda: path.exists() and load_model(path).version == version)
     np.testing.assert_array_equal(predict_table(load_model(path), table), expected)

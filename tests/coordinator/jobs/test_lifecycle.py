@@ -95,7 +95,7 @@ def test_repeated_request_id_does_not_depend_on_the_promoted_model(cluster, tmp_
 
 def test_submission_uses_a_version_that_is_promoted_meanwhile(cluster, monkeypatch):
     def read_after_rollback(*arguments):
-        cluster.client.promote_version(3)
+        cluster.client.promote_version(3, force=True)
         return read_job_table(*arguments)
 
     monkeypatch.setattr("fedauc.client.jobs.upload.read_job_table", read_after_rollback)
@@ -109,7 +109,7 @@ def test_submission_survives_a_promotion_just_before_each_of_three_attempts(clus
     async def prepare_before_promotion(upload, request_id):
         request = await prepare_request(upload, request_id)
         if versions:
-            await asyncio.to_thread(cluster.client.promote_version, versions.pop())
+            await asyncio.to_thread(cluster.client.promote_version, versions.pop(), force=True)
         return request
 
     prepare_request, versions = JobUpload._prepare_request, [4, 5, 6]
@@ -316,13 +316,13 @@ def test_job_check_lists_every_published_text_and_writes_no_log_entry(cluster, t
 
 
 def test_export_names_a_rollback(cluster, first_job, tmp_path):
-    cluster.client.promote_version(1)
+    cluster.client.promote_version(1, force=True)
     settings = {"warm_start_version": first_job.last_version}
     assert "promote = false" in run_job(cluster, promote=False, **settings).promotion.reason
     assert cluster.client.get_promoted_version() == 1
     job = run_job(cluster, **settings)
     assert (job.promotion.outcome, export_model(cluster, tmp_path)) == ("promoted", "")
-    cluster.client.promote_version(2)
+    cluster.client.promote_version(2, force=True)
     assert f"rolled back from version {job.last_version} to version 2" in export_model(
         cluster, tmp_path
     )

@@ -75,11 +75,11 @@ def test_each_model_has_its_own_versions_members_and_files(cluster, tmp_path):
             (job_id, member_count)
         }
     for version in 1, 2:
-        assert cluster.run_command("promote", version, "--model", "mule").returncode == 0
+        assert cluster.run_command("promote", version, "--force", "--model", "mule").returncode == 0
         for name in MULE_MEMBERS:
             path = members / name / "models" / "mule" / "model.safetensors"
             wait_until(lambda path=path, version=version: read_version(path) == version)
-    cluster.client.promote_version(2)
+    cluster.client.promote_version(2, force=True)
     wait_until(lambda: read_version(members / "both" / "model.safetensors") == 2)
     for directory, is_mule in (members / "both", False), (members / "both/models/mule", True):
         assert ("mule_" in (directory / "consent.toml").read_text()) == is_mule

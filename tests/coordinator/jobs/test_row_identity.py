@@ -54,7 +54,7 @@ def test_latest_starts_warm_only_if_the_table_is_unchanged_or_its_identity_holds
         # The rule has changed, so only the comparison omits the earlier rule's rows.
         job, models = client.list_jobs()[-1], (client.get_model(3), client.get_model(4))
         assert job.holdout_auc == pytest.approx(evaluate_model(models[1], table).auc.value)
-        client.promote_version(2)
+        client.promote_version(2, force=True)
         run_job(table, id_column=ID_COLUMN)
         expected = compare_models(client.get_model(2), client.get_model(5), table)
         promotion = client.list_jobs()[-1].promotion

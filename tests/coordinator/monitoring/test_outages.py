@@ -104,7 +104,7 @@ def test_version_exports_from_one_stopped_replica_and_from_the_archive(tmp_path)
     with open_runbook(tmp_path) as runbook:
         runbook.reconfigure_cluster("--archive", archive := tmp_path / "archive")
         runbook.run_job()
-        runbook.client.promote_version(2)
+        runbook.client.promote_version(2, force=True)
         runbook.run_command("erase", "--before", "2999-01-01", "--timeout", 120)
         selections = [(), ("--version", 3)]
         expected = [export_file(*selection) for selection in selections]

@@ -112,7 +112,10 @@ def test_old_machines_that_boot_as_a_quorum_after_a_restore_report_nothing(tmp_p
         with Cluster(old_operator, timeout_seconds=0.5) as old_client:
 
             def has_sealed_leader():
-                for call in old_client.get_promoted_version, lambda: old_client.promote_version(1):
+                for call in (
+                    old_client.get_promoted_version,
+                    lambda: old_client.promote_version(1, force=True),
+                ):
                     with pytest.raises(FedaucError, match="no leader answered"):
                         call()
                 statuses = old_client.get_replica_statuses()
@@ -188,7 +191,7 @@ def test_running_members_train_on_the_history_of_a_copy(tmp_path):
         backup = shutil.copytree(deployment / "operator", tmp_path / "operator-backup")
         runbook.run_command("revoke", deployment, 2, "--role", "replica")
         discarded_digests = runbook.run_job(promote=False)
-        runbook.client.promote_version(6)
+        runbook.client.promote_version(6, force=True)
         wait_until(lambda: len(list_member_files(runbook, "model.safetensors")) == 8)
         runbook.destroy_replicas(*runbook.directories)
         restore_directory(backup, deployment / "operator")
@@ -216,5 +219,5 @@ def test_running_members_train_on_the_history_of_a_copy(tmp_path):
 
         assert runbook.run_job(2, promote=False)[0] != discarded_digests[0]
         assert runbook.list_digests(1) == kept_digests
-        runbook.client.promote_version(5)
+        runbook.client.promote_version(5, force=True)
         wait_until(lambda: len(list_member_files(runbook, "model.safetensors")) == 8)

@@ -248,8 +248,10 @@ class AsyncCluster:
     async def get_promoted_version(self, model_name: str = DEFAULT_MODEL) -> int | None:
         return await self._call_leader(api.GetPromotedVersion(model_name), int) or None
 
-    async def promote_version(self, version: int, model_name: str = DEFAULT_MODEL) -> int | None:
-        request = api.PromoteVersion(version, uuid.uuid4().hex, model_name)
+    async def promote_version(
+        self, version: int, model_name: str = DEFAULT_MODEL, *, force: bool = False
+    ) -> int | None:
+        request = api.PromoteVersion(version, uuid.uuid4().hex, model_name, force or None)
         return await self._call_leader(request, int) or None
 
     async def get_model(

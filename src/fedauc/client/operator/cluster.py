@@ -209,9 +209,14 @@ class Cluster:
     def get_promoted_version(self, model_name: str = DEFAULT_MODEL) -> int | None:
         return self._run_coroutine(self._cluster.get_promoted_version(model_name))
 
-    def promote_version(self, version: int, model_name: str = DEFAULT_MODEL) -> int | None:
-        """Override a job's decision, or roll back. Return the replaced version, if it is known."""
-        return self._run_coroutine(self._cluster.promote_version(version, model_name))
+    def promote_version(
+        self, version: int, model_name: str = DEFAULT_MODEL, *, force: bool = False
+    ) -> int | None:
+        """Override a job's decision, or roll back. Return the replaced version, if it is known.
+
+        An unfinished or clearly worse version requires `force`, unless it was promoted before.
+        """
+        return self._run_coroutine(self._cluster.promote_version(version, model_name, force=force))
 
     def _select_version(self, version: int | None, model_name: str) -> int:
         if version is None and (version := self.get_promoted_version(model_name)) is None:

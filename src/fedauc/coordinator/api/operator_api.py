@@ -15,6 +15,7 @@ from fedauc.coordinator.api.erasure import create_requested_erasure
 from fedauc.coordinator.api.job_reports import JobReports
 from fedauc.coordinator.api.leader_log import LeaderLog, NotLeaderError, create_author
 from fedauc.coordinator.api.permissions import PermissionDeniedError, require_permission
+from fedauc.coordinator.api.promotion_guard import describe_objection
 from fedauc.coordinator.api.stale_calls import StaleCalls
 from fedauc.coordinator.api.submissions import Submissions
 from fedauc.errors import FedaucError, describe_error
@@ -284,6 +285,11 @@ class OperatorApi:
             return 0
         promotion = api.ManualPromotion(version, operator.name, time.time(), attempt_id)
         await self.leader_log.wait_for_pending_changes()
+        self.leader_log.check_read_index(request)
+        if not request.force and (
+            reason := describe_objection(version, state, model.record_reader)
+        ):
+            raise FedaucError(f"version {version} {reason}; to promote it anyway, pass --force")
         replaced_version = state.promoted_version
         await self.leader_log.commit_change(
             request, VersionPromoted(promotion, state.name), operator

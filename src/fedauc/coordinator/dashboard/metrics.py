@@ -51,6 +51,14 @@ class ReplicaMetrics:
                 expiry.expires_at,
                 {"role": expiry.role},
             )
+        for group in self.replica.serving_groups:
+            labels = {} if group.model_name == DEFAULT_MODEL else {"model": group.model_name}
+            if served := group.served:
+                labels |= {
+                    "version": f"{served.version}",
+                    "candidate": f"{served.candidate_version}",
+                }
+            yield "serving_members", "Members by the version in use.", group.member_count, labels
         for model in self.models:
             # The default model's series are those of a cluster without named models.
             name = model.status.summary.name

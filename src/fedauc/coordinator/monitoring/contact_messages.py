@@ -4,6 +4,7 @@ import msgspec
 
 from fedauc.pki.identity import Identity
 from fedauc.pki.renewal import RenewalRequest
+from fedauc.protocol.promoted_model import ServedModel
 
 
 class Contact(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -15,6 +16,7 @@ class Contact(msgspec.Struct, frozen=True, omit_defaults=True):
     refusal: str = ""  # Of its newest attempt to connect.
     renewal_request: RenewalRequest | None = None
     renewed_certificate: bytes = b""  # Answers `renewal_request`.
+    served_models: dict[str, ServedModel] = {}  # By model name.
 
 
 class DeliverRenewals(msgspec.Struct, tag=True, frozen=True, array_like=True):

@@ -27,7 +27,8 @@ from fedauc.pki.certificates import is_ephemeral
 from fedauc.pki.identity import Identity, Role
 from fedauc.pki.renewal import RenewalRequest
 from fedauc.protocol import operator_messages as api
-from fedauc.protocol.operator_messages import CertificateExpiry, MemberSummary
+from fedauc.protocol.operator_messages import CertificateExpiry, MemberSummary, ServingGroup
+from fedauc.protocol.promoted_model import ServedModel
 from fedauc.rounds.policy.quorum import join_names
 from fedauc.rounds.state.replicated_state import ClusterState
 
@@ -35,6 +36,7 @@ CONTACTS_FILE = "contacts-1.json"  # The name has the format version.
 WARNING_SECONDS = 30 * 86_400
 REFRESH_SECONDS = 5.0
 SAVE_SECONDS = 600.0
+MAX_SERVING_GROUP_COUNT = 32  # Per model.
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +57,7 @@ class Contacts:
         self._connected_names: set[str] = set()
         self._refresh_time = 0.0  # Of `_connected_names`.
         self._expiries: tuple[Allowlist, list[CertificateExpiry]] | None = None  # With its input.
+        self._serving_groups: list[ServingGroup] | None = None
         try:
             self._merge_contacts(msgspec.json.decode(self._path.read_bytes(), type=list[Contact]))
         except (OSError, ValueError, msgspec.DecodeError):
@@ -110,8 +113,28 @@ class Contacts:
             if contact.renewal_request and certificate:
                 self._deliver_renewals(DeliverRenewals({name: certificate}))
             contact = replace(contact, renewal_request=request, renewed_certificate=certificate)
-        members[name] = replace(contact, connected_at=contact.connected_at or known.connected_at)
-        self._expiries = None
+        served_models = known.served_models | contact.served_models
+        members[name] = replace(
+            contact,
+            connected_at=contact.connected_at or known.connected_at,
+            served_models={key: x for key, x in served_models.items() if key in self._state.models},
+        )
+        self._expiries = self._serving_groups = None
+
+    def list_serving_groups(self) -> list[ServingGroup]:
+        if self._serving_groups is None:
+            self._serving_groups, contacts = [], self._contacts["member"]
+            for model_name, model in self._state.models.items():
+                groups: dict[ServedModel | None, list[str]] = defaultdict(list)
+                for name in model.list_active_members():
+                    contact = contacts.get(name)
+                    groups[contact.served_models.get(model_name) if contact else None].append(name)
+                items = sorted(groups.items(), key=lambda item: -len(item[1]))
+                self._serving_groups += [
+                    ServingGroup(model_name, served, len(names), join_names(names))
+                    for served, names in items[:MAX_SERVING_GROUP_COUNT]
+                ]
+        return self._serving_groups
 
     def _list_members(self) -> list[MemberSummary]:
         self._refresh_members()
@@ -211,10 +234,11 @@ class Contacts:
             refusal,
             identity.expires_at,
             renewal if contact.renewal_request else "",
+            served_models=contact.served_models,
         )
 
     def _refresh_members(self) -> None:
-        self._expiries = None  # The warnings depend on the time.
+        self._expiries = self._serving_groups = None  # They depend on the time and the roster.
         if (bits := self._get_member_bits()) is None:
             return
         digits = reversed(f"{bits.heard:b}")

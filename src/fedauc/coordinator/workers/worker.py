@@ -22,10 +22,10 @@ from fedauc.coordinator.workers.shared_encoding import encode_replica_message
 from fedauc.coordinator.workers.worker_tasks import WorkerTasks
 from fedauc.deployment.config import ReplicaConfig, ServerConfig
 from fedauc.errors import describe_error
-from fedauc.pki.renewal import RenewalRequest
 from fedauc.process import run_service
 from fedauc.protocol.member_messages import (
     MAX_UPDATE_BYTES,
+    ContactMessage,
     RenewedCertificate,
     ReplicaMessage,
     RequestRenewal,
@@ -33,6 +33,7 @@ from fedauc.protocol.member_messages import (
     encode_message,
     parse_model_path,
 )
+from fedauc.protocol.promoted_model import ServedModel
 from fedauc.replication.contract.generation import INITIAL_DIGEST, Generation
 from fedauc.rounds.messages.role_messages import StartRound
 from fedauc.rounds.messages.worker_messages import (
@@ -135,12 +136,19 @@ class Worker:
         )
 
     def _report_contact(
-        self, connection: Connection, refusal: str = "", request: RenewalRequest | None = None
+        self, connection: Connection, refusal: str = "", message: ContactMessage | None = None
     ) -> None:
         if (identity := connection.identity).role == "member":
             release = read_release(connection.peer_headers)
-            contact = Contact(identity, 0.0 if refusal else time.time(), release, refusal, request)
-            self._contacts[identity.serial] = contact
+            pending = self._contacts.get(identity.serial) or Contact(identity)
+            request = message if isinstance(message, RequestRenewal) else None
+            contact = self._contacts[identity.serial] = Contact(
+                *(identity, 0.0 if refusal else time.time(), release, refusal),
+                request.request if request else pending.renewal_request,
+                served_models=pending.served_models,
+            )
+            if isinstance(message, ServedModel):
+                contact.served_models[parse_model_path(connection.path)] = message
 
     def _accept_connection(self, connection: Connection) -> None:
         identity = connection.identity
@@ -164,8 +172,8 @@ class Worker:
             raise RefusedError(str(error)) from error
 
         def handle_message(data: bytes) -> None:
-            if isinstance(message := decode_member_message(data), RequestRenewal):
-                self._report_contact(connection, request=message.request)
+            if isinstance(message := decode_member_message(data), ContactMessage):
+                self._report_contact(connection, message=message)
                 return
             self._state_machine.handle_member_message(link, message)
             self._schedule_flush()

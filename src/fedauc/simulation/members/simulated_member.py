@@ -20,7 +20,6 @@ from fedauc.data.encoding.rows import MemberRows
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError
 from fedauc.member.member import Member
-from fedauc.member.promoted_model import ModelFile
 from fedauc.protocol.compressed_spec import decompress_spec
 from fedauc.protocol.member_messages import (
     Assignment,
@@ -137,7 +136,7 @@ class SimulatedMember(Member):
         self.session.is_sending = self.replicas.is_sending
         self.session.discard_uploads = self.replicas.discard_uploads
         self.promotion_follower = RecordedFollower(
-            self.name, ModelFile(self.config.directory), context.recorder
+            self.name, self.model_files.promoted, context.recorder
         )
         self.is_terminated = False
         self._supervisor = supervisor
