@@ -100,7 +100,7 @@ def test_changes_of_all_tables_pass_with_a_cold_start_and_one_manual_promotion(t
                 pq.write_table(change(pq.read_table(path)), path)
             job = run_job(None)
             assert job.promotion.outcome == "not promoted"
-            client.promote_version(job.last_version)
+            client.promote_version(job.last_version, force=True)
             assert run_job("latest").promotion.outcome != "not promoted"
 
 

@@ -11,15 +11,15 @@ from fedauc import __version__
 from fedauc.pki.identity import Role
 
 # A release adds a protocol for members and operators to the earlier ones. Servers have only one.
-SERVED_MODEL_PROTOCOL = "client-6"  # client-5 with the message `ServedModel`.
-CLIENT_PROTOCOLS, SERVER_PROTOCOLS = ("client-5", SERVED_MODEL_PROTOCOL), ("server-6",)
+CLIENT_PROTOCOLS, SERVER_PROTOCOLS = ("client-5",), ("server-6",)
+SERVED_MODEL_PROTOCOL = "served-model-1"  # An extension. Without it, `ServedModel` is refused.
 MISMATCH_PREFIX = "the releases have no common protocol: "
 _RELEASE_HEADER, _PROTOCOLS_HEADER = "Fedauc-Release", "Fedauc-Protocols"
 _MAX_RELEASE_LENGTH = 40
 
 
 def encode_headers() -> Sequence[tuple[str, str]]:
-    protocols = " ".join(CLIENT_PROTOCOLS + SERVER_PROTOCOLS)
+    protocols = " ".join([*CLIENT_PROTOCOLS, *SERVER_PROTOCOLS, SERVED_MODEL_PROTOCOL])
     return [(_RELEASE_HEADER, __version__), (_PROTOCOLS_HEADER, protocols)]
 
 

@@ -40,7 +40,9 @@ class Campaign:
 
     def reuse_table(self):
         self.version += len(self.runbook.run_job(2))
-        self.runbook.client.promote_version(self.version)  # The next job has its scores.
+        self.runbook.client.promote_version(
+            self.version, force=True
+        )  # The next job has its scores.
         self.wait_for_replicas()
         self.rows |= list_row_samples(self.directories[0] / "log")
 

@@ -155,7 +155,7 @@ def test_analyst_runs_trials_and_an_auditor_reads_who_made_each_change(cluster):
         assert analyst.cancel_job(first).reason == "cancelled by analyst bob"
         job = analyst.wait_for_job(second)
     assert (job.author.name, job.promotion.is_promoted) == ("bob", False)
-    cluster.client.promote_version(job.last_version)
+    cluster.client.promote_version(job.last_version, force=True)
     run_command(cluster, "revoke", cluster.directory, "bob", "--role", "analyst")
     wait_until(lambda: cluster.is_revoked(Credentials(directory)))
 

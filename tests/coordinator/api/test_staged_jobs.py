@@ -93,7 +93,7 @@ def change_table(cluster, spec):
 
 
 def promote_version(cluster, spec):
-    cluster.client.promote_version(cluster.client.list_jobs()[-1].last_version)
+    cluster.client.promote_version(cluster.client.list_jobs()[-1].last_version, force=True)
 
 
 def enroll_member(cluster, spec):

@@ -48,7 +48,7 @@ def first_job(cluster):
 
 @pytest.fixture(autouse=True)
 def restore_promotion(cluster, first_job):
-    cluster.client.promote_version(first_job.last_version)
+    cluster.client.promote_version(first_job.last_version, force=True)
 
 
 def export_model(cluster, directory):
@@ -87,7 +87,7 @@ def test_repeated_request_id_does_not_depend_on_the_promoted_model(cluster, tmp_
     values = np.random.default_rng(0).normal(size=len(table))
     pq.write_table(table.append_column("added", [values]), path := tmp_path / "wider.parquet")
     wider = run_job(cluster, holdout=path, features={"optional": ["added"]})
-    cluster.client.promote_version(wider.last_version)
+    cluster.client.promote_version(wider.last_version, force=True)
     with ThreadPoolExecutor() as executor:
         result = executor.submit(run_job, cluster, job.request_id, warm_start_version="latest")
     assert (result.exception() or result.result()) == job
@@ -211,7 +211,7 @@ def test_worse_model_is_committed_but_exported_only_after_promote(cluster, first
     assert "was not promoted" in cluster.run_command("export", "--output", model_path).stderr
     assert load_model(model_path).version == first_job.last_version
     assert run_job(cluster, warm_start_version="latest").parent_version == first_job.last_version
-    assert cluster.run_command("promote", job.last_version).returncode == 0
+    assert cluster.run_command("promote", job.last_version, "--force").returncode == 0
     assert cluster.client.get_model().version == job.last_version
     assert cluster.client.get_job_report(job.job_id).manual_promotions[0].operator == "admin"
     with pytest.raises(FedaucError, match="version 99999 does not exist"):

@@ -34,7 +34,7 @@ def test_latest_starts_warm_only_if_the_table_is_unchanged_or_its_identity_holds
             settings |= {"rounds": 1, "promote": False, "warm_start_version": warm_start_version}
             client.wait_for_job(client.submit_job(JobSpec(holdout=path, **settings)).job_id)
             report = client.get_job_report()
-            client.promote_version(report.job.last_version)
+            client.promote_version(report.job.last_version, force=True)
             texts = [item.text for item in report.table_findings if item.kind == "cold_start"]
             return report.job.parent_version is not None, "".join(texts)
 
@@ -102,7 +102,7 @@ def test_table_that_is_sampled_anew_from_the_members_starts_warm_only_with_reser
             path = write_table(tmp_path / "daily.parquet", sample)
             spec = JobSpec(holdout=path, id_column=ID_COLUMN, **settings)
             job = client.wait_for_job(client.submit_job(spec).job_id)
-            client.promote_version(job.last_version)
+            client.promote_version(job.last_version, force=True)
             return client.get_job_report(), sample
 
         assert run_job()[0].job.has_member_rows

@@ -51,7 +51,7 @@ def first_job(cluster, tables):
 
 @pytest.fixture(autouse=True)
 def restore_promotion(cluster, first_job):
-    cluster.client.promote_version(first_job.last_version)
+    cluster.client.promote_version(first_job.last_version, force=True)
 
 
 def test_correct_table_meets_no_objection(cluster, tables):
@@ -87,7 +87,7 @@ def test_change_of_all_tables_needs_one_cold_start_and_one_manual_promotion(
             pq.write_table(change_table(table), path)
         job = run_job(cluster, change_table(tables[1]), is_warm=False)
         assert job.promotion.outcome == "not promoted"
-        cluster.client.promote_version(job.last_version)
+        cluster.client.promote_version(job.last_version, force=True)
         assert (
             run_job(cluster, change_table(tables[2]), is_warm=True).promotion.outcome
             != "not promoted"

@@ -53,5 +53,5 @@ def test_only_a_much_smaller_table_loses_the_alert_threshold(tmp_path):
             thresholds = cluster.client.get_model(job.last_version).metrics.thresholds
             has_fault = any(finding.kind == "size" for finding in findings)
             results.append((has_fault, thresholds[0].false_positive_rate))
-            cluster.client.promote_version(job.last_version)
+            cluster.client.promote_version(job.last_version, force=True)
     assert results == [(False, 0.001)] * 3 + [(True, 0.002)]
