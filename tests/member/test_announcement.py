@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from fedauc.protocol.compressed_spec import MAX_SPEC_BYTES, InvalidSpecError, decompress_spec
 from fedauc.protocol.job import JobSpec
-from fedauc.protocol.member_messages import Reply
+from fedauc.protocol.member_messages import Assignment, Reply
 from fedauc.protocol.operator_messages import AnnounceJob
 from tests.rounds.harness import FEATURE_SPEC, ManualMember, System
 
@@ -33,6 +33,22 @@ def test_spec_is_sent_again_only_if_the_announcement_lacked_it(monkeypatch, case
     system.start_job()
     assert list(map(bool, sent_specs)) == [case != "same"]
     assert decompress_spec(member.session.assignment.compressed_spec) == FEATURE_SPEC
+
+
+def test_larger_members_get_the_announcement_earlier(monkeypatch):
+    system, receivers = System([(50, 200), (90, 900), (5, 20), (60, 300), (70, 100)]), []
+
+    def record_receiver(self, _, message):
+        receivers.extend([self] * isinstance(message, Assignment))
+
+    system.run_until_idle()
+    monkeypatch.setattr(ManualMember, "receive_message", record_receiver)
+    system.coordinator.announce_job(AnnounceJob("a", JobSpec(), FEATURE_SPEC))
+    system.run_until_idle()
+    worker_count = len(system.workers)
+    for worker_index in range(worker_count):
+        indexes = [item.index for item in receivers if item.index % worker_count == worker_index]
+        assert indexes == [[0, 4, 2], [1, 3]][worker_index]
 
 
 def test_oversized_spec_is_not_decompressed():

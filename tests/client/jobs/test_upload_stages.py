@@ -3,6 +3,7 @@
 import asyncio
 import time
 from itertools import takewhile
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -11,8 +12,10 @@ from fedauc.api import FedaucError, JobSpec
 from fedauc.client.jobs import baseline
 from fedauc.client.jobs import upload as job_upload
 from fedauc.client.jobs.upload_window import UploadWindow
+from fedauc.coordinator.api.submissions import Submissions
 from fedauc.protocol import operator_messages as api
 from tests.client.jobs.holdout_verdicts import create_models, create_table
+from tests.rounds.harness import System
 
 
 @pytest.fixture
@@ -55,6 +58,18 @@ def test_leader_and_members_start_before_the_report_rows_are_sent(submit_job):
     assert types[-4:] == [api.PutChunk, api.PrepareJob, api.AnnounceJob, api.SubmitJob]
     earlier_types = list(takewhile(lambda item: item is not api.AnnounceJob, map(type, requests)))
     assert earlier_types.count(api.PutChunk) == len(requests[-1].list_reference_digests())
+
+
+def test_final_request_takes_the_snapshot_that_the_leader_has_prepared(submit_job):
+    submit_job(requests := [])
+    (prepared,) = (item.request for item in requests if isinstance(item, api.PrepareJob))
+
+    async def count_preparations():
+        submissions = Submissions(System().coordinator, AsyncMock(), None)
+        tasks = {submissions.prepare_job(request) for request in (prepared, requests[-1])}
+        return sum(task.cancel() for task in tasks)
+
+    assert asyncio.run(count_preparations()) == 1
 
 
 def test_request_does_not_depend_on_the_count_of_scoring_threads(submit_job, monkeypatch):

@@ -194,6 +194,8 @@ class JobUpload:
         await self._call_leader(request, NoneType)
 
     async def _request_snapshot(self, request: api.SubmitJob) -> None:
+        # The plan's secret derives from `attempt_id`, and the leader keeps a snapshot for one plan.
+        request = msgspec.structs.replace(request, attempt_id=self._attempt_id)
         await self._call_leader(api.PrepareJob(request), NoneType)
 
     async def _score_baseline(

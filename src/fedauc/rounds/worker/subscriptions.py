@@ -118,7 +118,10 @@ class Subscriptions:
             self._send_key(link)
 
     def announce_job(self, job: JobAnnouncement) -> None:
-        for link in [link for link in self.links.values() if link.name in job.members]:
+        """The largest members are first, because the first round waits for their rows."""
+        links = [link for link in self.links.values() if link.name in job.members]
+        links.sort(key=lambda link: -sum(job.plan.row_ceilings[job.members[link.name]] or ()))
+        for link in links:
             assignment = self._create_assignment(job, link.name)
             link.announced_spec = assignment.compressed_spec
             link.send(assignment)
