@@ -18,7 +18,6 @@ from fedauc.coordinator.storage.verification import verify_log
 from fedauc.simulation.cluster.local_cluster import reserve_port
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_members
 
-JOB_IDS = 1, 2, 3  # In every fixture. The last one was running.
 OUTAGE_SECONDS = 600  # From a fixture's last version to the start of the upgraded replicas.
 # A job fails after `round_deadline_seconds` by the wall clock, so a replica's clock must not show
 # the fixture's age.
@@ -64,7 +63,7 @@ def run_fixture(root, restore_cluster=lambda: None):
         member_files = {path.stem: path for path in (root / "data/members").iterdir()}
         stack.enter_context(run_members(directory, member_files))
         with suppress(JobError):  # Each release's tests check this job's outcome.
-            client.wait_for_job(JOB_IDS[-1])
+            client.wait_for_job(client.list_jobs()[-1].job_id)
         yield client
 
 
@@ -84,8 +83,9 @@ def assert_log_verifies(root):
 
 
 def assert_history_is_unchanged(cluster, root, version_count=None):
-    versions = [summary for job_id in JOB_IDS for summary in cluster.list_versions(job_id)]
     expected = read_expected(root)["versions"]
+    job_ids = sorted({summary["job_id"] for summary in expected})
+    versions = [summary for job_id in job_ids for summary in cluster.list_versions(job_id)]
     assert select_fields(msgspec.to_builtins(versions[:version_count]), expected) == expected
 
 

@@ -14,7 +14,7 @@ from tests.support import wait_until
 from tests.upgrade import support
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 def test_remainder_decodes_as_its_record_without_the_probe_rows(release, tmp_path):
     log = open_log_read_only(
         support.extract_fixture(release, tmp_path) / "deployment/replicas/0/log"

@@ -8,7 +8,7 @@ from cryptography import x509
 from tests.upgrade.support import extract_fixture
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 def test_certificates_are_valid_for_a_century(release, tmp_path):
     root = extract_fixture(release, tmp_path)
     paths = [*root.rglob("certificate.pem"), *root.rglob("ca.pem")]

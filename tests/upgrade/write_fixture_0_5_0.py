@@ -1,14 +1,13 @@
 """Writes release-0.5.0.tar.xz: a stopped deployment of that release, its tables and its outputs.
 
-    python -m tests.upgrade.write_fixture_0_5_0
+    git worktree add ../fedauc-0.5.0 932c7495
+    PYTHONPATH=../fedauc-0.5.0/src python -m tests.upgrade.write_fixture_0_5_0
 
 The jobs are those of write_fixture_0_2_0.py, with an `id_column` and a boosting stage. In addition:
 
 - Job 1 runs in generation 1, whose archive is `archive/`. Generation 2 has none, because a signed
   archive URL cannot move with the fixture.
 - After job 2, job 1's table is erased, and `former_bank` is revoked.
-
-The file never changes once 0.5.0 is released.
 """
 
 from contextlib import ExitStack
@@ -41,8 +40,9 @@ def submit_job(root, cluster, job_id):
     return cluster.submit_job(path, f"request-{job_id}")
 
 
-def write_fixture():
-    with fixture_writing.create_fixture("0.5.0", 4) as root, ExitStack() as stack:
+def write_fixture(release, record_format_version, prepare_last_job=lambda root, cluster: None):
+    fixture = fixture_writing.create_fixture(release, record_format_version)
+    with fixture as root, ExitStack() as stack:
         directory = root / "deployment"
         write_day(root, 1)
         fixture_writing.create_deployment(directory, stack)
@@ -58,9 +58,10 @@ def write_fixture():
         cluster.erase_tables(erasure_time)
         run_command("revoke", directory, "former_bank")
         cluster.promote_version(daily.ROLLBACK_VERSION)
+        prepare_last_job(root, cluster)
         submit_job(root, cluster, 3)
         fixture_writing.write_outputs(root, cluster, daily.LAST_VERSION)
 
 
 if __name__ == "__main__":
-    write_fixture()
+    write_fixture("0.5.0", record_format_version=4)
