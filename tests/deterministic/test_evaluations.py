@@ -20,7 +20,7 @@ def test_checker_detects_a_result_with_other_rows(monkeypatch):
     def add_one_row(layout, histograms):
         return figures.compute_figures(layout, histograms + (histograms.cumsum(axis=1) == 0))
 
-    monkeypatch.setattr("fedauc.rounds.leader.evaluation_leader.compute_figures", add_one_row)
+    monkeypatch.setattr("fedauc.rounds.leader.evaluation_driver.compute_figures", add_one_row)
     with pytest.raises(ViolationError, match=r"evaluation: job .* other row counts"):
         for seed in range(6):
             run_schedule(seed, "evaluations")
@@ -41,7 +41,7 @@ def test_refinement_that_differs_by_few_rows_is_not_opened(monkeypatch):
     opened_layouts, package = [], "fedauc.rounds.leader"
     # The simulated training jobs have min_sum_rows = 1.
     monkeypatch.setattr(f"{package}.evaluation_submission.INHERITED_KEYS", ("quorum_fraction",))
-    monkeypatch.setattr(f"{package}.evaluation_leader.select_opened_counts", record_layout)
+    monkeypatch.setattr(f"{package}.count_sum.select_opened_counts", record_layout)
     monkeypatch.setattr("testing.deterministic.evaluations.count_member_rows", omit_one_row)
     counts = sum((run_schedule(seed, "evaluations").counts for seed in range(3)), Counter())
     assert counts["refined evaluation"]  # The first result was committed.

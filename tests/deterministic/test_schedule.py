@@ -80,7 +80,7 @@ def frequent_closed_sums(monkeypatch):
 @pytest.mark.usefixtures("frequent_closed_sums")
 def test_repeated_rounds_have_no_violation(monkeypatch):
     monkeypatch.setattr(
-        "fedauc.rounds.leader.job_leader.RoundRepeated", spy := Mock(wraps=RoundRepeated)
+        "fedauc.rounds.leader.training_driver.RoundRepeated", spy := Mock(wraps=RoundRepeated)
     )
     for seed in range(16):
         run_schedule(seed, "training")
@@ -107,7 +107,7 @@ def test_false_attempt_is_detected(monkeypatch, field_name, change_value, expect
             return RoundRepeated(change_field(attempt))
         return RoundRepeated(replace(attempt, snapshot=change_field(attempt.snapshot)))
 
-    monkeypatch.setattr("fedauc.rounds.leader.job_leader.RoundRepeated", create_false_record)
+    monkeypatch.setattr("fedauc.rounds.leader.training_driver.RoundRepeated", create_false_record)
     with pytest.raises(ViolationError, match=expected_message):
         for seed in range(16):
             run_schedule(seed, "training")

@@ -62,7 +62,7 @@ def create_model(directory, id_column="id", ignore=(), channels=CHANNELS, **sett
 
 def create_task(model, job_ids, **settings):
     layout = create_layout(EvaluationSettings(version=model.version, **settings), model.metrics)
-    stored = StoredModel(**msgspec.structs.asdict(model))
+    stored = StoredModel(**{name: getattr(model, name) for name in StoredModel.__struct_fields__})
     (builder := ReferenceFilterBuilder()).add_table(model.feature_spec)
     known = builder.create_filters()
     return EvaluationTask(layout, encode_stored_model(stored), tuple(job_ids), known)

@@ -55,13 +55,14 @@ class CountingJob:
         self.coefficients = []  # Of each sum in `openings`.
         apply_sum = TrainingDriver.apply_sum
 
-        def record_sum(driver, opened, timer):
+        def record_sum(driver, result, timer):
+            opened = result.opened
             if opened.aggregate.gradients.any() and self.get_fold_index() is not None:
                 member_indexes = tuple(opened.summaries.member_indexes.tolist())
                 self.openings[self.get_fold_index()].append(member_indexes)
                 self.coefficients.append(opened.aggregate.coefficients)
             system.log.has_majority &= not self._loses_version
-            return apply_sum(driver, opened, timer)
+            return apply_sum(driver, result, timer)
 
         monkeypatch.setattr(TrainingDriver, "apply_sum", record_sum)
 

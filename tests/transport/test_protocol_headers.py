@@ -16,8 +16,8 @@ from tests.transport.support import HOST, LIMITS, Network, run_in_loop
         ("operator", "client-5 client-6 server-5", True),
         ("replica", "client-5 client-6 server-5", False),
         ("worker", "client-5 client-6 server-5", False),
-        ("member", "client-6 server-6", False),
-        ("replica", "client-6 server-6", True),
+        ("member", "client-6 server-7", False),
+        ("replica", "client-6 server-7", True),
     ],
 )
 def test_clients_and_servers_have_separate_protocols(peer_role, protocols, is_accepted):

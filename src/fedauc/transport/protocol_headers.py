@@ -11,7 +11,7 @@ from fedauc import __version__
 from fedauc.pki.identity import Role
 
 # A release adds a protocol for members and operators to the earlier ones. Servers have only one.
-CLIENT_PROTOCOLS, SERVER_PROTOCOLS = ("client-5",), ("server-6",)
+CLIENT_PROTOCOLS, SERVER_PROTOCOLS = ("client-5",), ("server-7",)
 SERVED_MODEL_PROTOCOL = "served-model-1"  # An extension. Without it, `ServedModel` is refused.
 MISMATCH_PREFIX = "the releases have no common protocol: "
 _RELEASE_HEADER, _PROTOCOLS_HEADER = "Fedauc-Release", "Fedauc-Protocols"

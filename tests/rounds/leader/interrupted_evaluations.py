@@ -6,7 +6,7 @@ import msgspec
 
 from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask
 from fedauc.protocol.operator_messages import SubmitEvaluation
-from fedauc.rounds.leader.evaluation_leader import CountSum, EvaluationLeader
+from fedauc.rounds.leader.evaluation_driver import CountSum, EvaluationDriver
 from fedauc.rounds.leader.evaluation_submission import create_evaluation_record
 from testing.deterministic.evaluations import count_member_rows
 from tests.rounds.harness import System
@@ -23,7 +23,7 @@ class Evaluations:
         self.openings, self._loses_result = [], False
         system.start_job(rounds=1)
         system.send_updates()
-        open_sum, create_result = CountSum.open_sum, EvaluationLeader._create_result
+        open_sum, create_result = CountSum.open_sum, EvaluationDriver._create_result
 
         def record_opening(count_sum, *arguments):
             self.openings.append({update.member_index for update in count_sum.list_updates()})
@@ -34,7 +34,7 @@ class Evaluations:
             return create_result(*arguments)
 
         monkeypatch.setattr(CountSum, "open_sum", record_opening)
-        monkeypatch.setattr(EvaluationLeader, "_create_result", cut_off_leader)
+        monkeypatch.setattr(EvaluationDriver, "_create_result", cut_off_leader)
 
     def submit_unless_running(self):
         coordinator = self.system.coordinator

@@ -6,7 +6,7 @@ from itertools import combinations
 import numpy as np
 import pytest
 
-from fedauc.rounds.leader.evaluation_leader import CountSum
+from fedauc.rounds.leader.count_sum import CountSum
 from fedauc.training.member.evaluation import count_rows
 from testing.count_sums import create_rows
 from tests.rounds.leader.interrupted_evaluations import ALL_MEMBERS, Evaluations

@@ -5,6 +5,7 @@ from contextlib import nullcontext
 import pytest
 
 from fedauc.rounds.messages.role_messages import OpenScores
+from fedauc.rounds.state.records import VersionCommitted
 from testing.deterministic.mutations import MUTATIONS
 from tests.rounds.harness import System
 
@@ -97,8 +98,10 @@ def test_returning_member_gets_the_receipts_of_both_updates(system, has_failover
 def test_update_on_the_proposal_of_an_ended_job_expires():
     system = System()
     system.start_job(rounds=10)
-    leader = system.coordinator.get_model()._leader
-    leader._propose_record = lambda record: 0  # The cancellation overtakes the evaluation.
+    propose_record = system.coordinator.propose_record
+    system.coordinator.propose_record = (  # The cancellation overtakes the evaluation.
+        lambda record: 0 if isinstance(record, VersionCommitted) else propose_record(record)
+    )
     system.send_updates()
     system.send_updates()
     system.coordinator.abort_job(1, "cancelled", "test")

@@ -36,13 +36,12 @@ class MaskedSum:
         self,
         epochs: Epochs,
         aggregator: LeaderAggregator,
-        member_count: int,
         min_sum_rows: int,
         open_length: int | None = None,
     ) -> None:
         self._epochs, self.aggregator, self._min_sum_rows = epochs, aggregator, min_sum_rows
         # By slot, for its first update:
-        self._worker_indexes = np.full(len(Route) * member_count, -1)
+        self._worker_indexes = np.full(len(Route) * len(aggregator.checked_slots), -1)
         self._digests = np.empty(len(self._worker_indexes), object)
         self.screening: ScreeningResult | None = None
         self._plan = SumPlan(b"")

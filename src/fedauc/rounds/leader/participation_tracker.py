@@ -158,9 +158,12 @@ class ParticipationTracker:
             if not self._has_reported[member_index]
         ]
 
+    def list_declines(self) -> dict[str, str]:
+        """Return the reason of each member that has declined the job, by its name."""
+        return {self._state.roster[index].name: reason for index, reason in self._declines.items()}
+
     def get_status(self, job: Job, is_collecting: bool) -> JobStatus:
-        roster = self._state.roster
-        declines = {roster[index].name: reason for index, reason in self._declines.items()}
+        roster, declines = self._state.roster, self.list_declines()
         missing_indexes = np.flatnonzero(self.quorum.is_member & ~self._has_reported)
         is_overdue = is_collecting and self._get_time() - self._progress_time >= OVERDUE_SECONDS
         if not (is_overdue and missing_indexes.size):

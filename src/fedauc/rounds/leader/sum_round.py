@@ -1,15 +1,18 @@
 """One round's sum: it takes the first update of each member, and opens only a screened sum."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.masking.leader import LeaderAggregator
 from fedauc.masking.plan import SumPlan
+from fedauc.masking.quantization import Vectors
 from fedauc.masking.shares import SumShare
-from fedauc.rounds.leader.driver import PhaseTimer, Steps, SumRequest
+from fedauc.masking.summaries import Summaries
+from fedauc.rounds.leader.driver import PhaseTimer, Steps
 from fedauc.rounds.leader.epochs import Epochs
 from fedauc.rounds.leader.masked_sum import MaskedSum
 from fedauc.rounds.leader.participation_tracker import ParticipationTracker
@@ -25,22 +28,54 @@ from fedauc.rounds.messages.worker_messages import (
     UpdateBatch,
 )
 from fedauc.rounds.policy.helper_speed import RouteTimer
-from fedauc.rounds.state.records import Masking, UpdateRecord
-from fedauc.training.contract.interface import OpenedSum
+from fedauc.rounds.state.model_state import ModelState
+from fedauc.rounds.state.record_reader import RecordReader
+from fedauc.rounds.state.records import JobStarted, Masking, Record, SumAnnounced, UpdateRecord
+from fedauc.training.contract.interface import OpenedSum, ScreeningPlan
 
 RANGE_FAILURE = "its mask does not match its key, its values wrap around, or a class is missing"
 # After a collection has checked no update for this long, the uploads that it lacks count as lost.
 UPLOAD_SILENCE_SECONDS = 10.0
 
 
-class SumContext(NamedTuple):
+class EpochContext(NamedTuple):
     """What the rounds of one epoch share."""
 
     environment: Environment
+    state: ModelState  # The only source of the job and of its chain of versions.
+    reader: RecordReader
+    job: JobStarted
+    member_names: dict[int, str]  # Of the job's members, by member index.
     epochs: Epochs
     participation: ParticipationTracker
-    member_names: dict[int, str]  # Of the job's members, by member index.
+    round_ids: Iterator[int]
+    propose_record: Callable[[Record], int]
     stage_updates: Callable[[list[UpdateRecord]], None]
+
+    def get_announcement(self, subject: str) -> SumAnnounced:
+        """Return one without members if the job has opened no sum of `subject`."""
+        empty = SumAnnounced(self.job.job_id, subject)
+        return self.state.job_state.announcements.get(subject, empty)
+
+    def commit_announcement(self, record: SumAnnounced) -> Steps[None]:
+        if self.get_announcement(record.subject) != record:
+            self.propose_record(record)
+        while self.get_announcement(record.subject) != record:
+            yield math.inf
+
+
+class SumRequest(NamedTuple):
+    vectors: Vectors  # Their length is that of each class's vector in an update.
+    gradient_norms: tuple[float, float]  # The expected norm of each class's sum.
+    # Takes the updates' summaries and key indexes, whether a separate screener is live, and a
+    # secret generator.
+    plan_sum: Callable[[Summaries, NDArray[np.int64], bool, np.random.Generator], ScreeningPlan]
+    # Takes the previous announcement, the plan and the screener's levels. No replica can open the
+    # sum before the result has committed.
+    describe_sum: Callable[[SumAnnounced, SumPlan, NDArray[np.uint8]], SumAnnounced]
+    subject: str  # See `SumAnnounced`. If it is empty, the sum is opened without an announcement.
+    is_due: NDArray[np.bool_] | bool = True  # See `LeaderAggregator`.
+    create_sum: Callable[[Epochs, LeaderAggregator, int], MaskedSum] = MaskedSum
 
 
 class SumResult(NamedTuple):
@@ -50,11 +85,12 @@ class SumResult(NamedTuple):
 
 
 class SumRound:
-    def __init__(self, context: SumContext, round_id: int) -> None:
+    def __init__(self, context: EpochContext) -> None:
         self.is_collecting = True
         self.announcement: OpenRound | None = None  # Once the workers have it.
         self.timer = PhaseTimer(context.environment)
-        self._context, self._environment, self._round_id = context, context.environment, round_id
+        self._context, self._environment = context, context.environment
+        self._round_id = next(context.round_ids)
         self._upload_deadline = math.inf
         self._batches: list[tuple[int, UpdateBatch]] = []  # Not yet added.
         self._partial_sums: list[SumShare] = []
@@ -77,17 +113,9 @@ class SumRound:
                 self._partial_sums.append(message.data)
 
     def run(
-        self,
-        request: SumRequest,
-        masked_sum: MaskedSum,
-        generator: np.random.Generator,
-        announce_sum: Callable[[SumPlan, NDArray[np.uint8]], Steps[None]] | None = None,
+        self, request: SumRequest, masked_sum: MaskedSum, generator: np.random.Generator
     ) -> Steps[SumResult]:
-        """Collect, screen and open. `masked_sum` belongs to `request`; `generator` is secret.
-
-        No replica can open the sum before the steps of `announce_sum` have ended. It receives the
-        plan and the screener's levels.
-        """
+        """Collect, screen and open. `masked_sum` belongs to `request`; `generator` is secret."""
         environment, timer = self._environment, self.timer
         self._context.participation.record_due_terms(request.is_due)
         self.announcement = OpenRound(self._round_id, request.vectors)
@@ -101,7 +129,7 @@ class SumRound:
         has_screener = self._context.epochs.can_screen_small_groups(screener_id)
         planned = request.plan_sum(summaries, key_indexes, has_screener, generator)
         masked_sum.request_screening(planned.plan, planned.screening_request, screener_id)
-        if announce_sum is None:
+        if not request.subject:
             masked_sum.request_opening()
         requests = masked_sum.create_sum_requests()
         for worker_index, message in requests.items():
@@ -113,8 +141,11 @@ class SumRound:
         self._context.stage_updates(updates)
         while (screening := masked_sum.screening) is None:
             yield math.inf
-        if announce_sum:
-            yield from announce_sum(planned.plan, np.frombuffer(screening.levels, np.uint8))
+        if request.subject:
+            earlier = self._context.get_announcement(request.subject)
+            levels = np.frombuffer(screening.levels, np.uint8)
+            record = request.describe_sum(earlier, planned.plan, levels)
+            yield from self._context.commit_announcement(record)
             masked_sum.request_opening()
         timer.record_phase("decide")
 

@@ -1,22 +1,25 @@
 """The `JobDriver` of a training job: it runs a `Trainer`'s phases as tasks and on the workers."""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
-from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.algorithms.metrics import Metrics
+from fedauc.masking.plan import SumPlan
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.leader.driver import (
     PhaseTimer,
     Steps,
-    SumRequest,
-    VersionEvaluation,
     create_secret_generator,
     run_task,
     wait_for_task,
 )
-from fedauc.rounds.messages.environment import Environment
+from fedauc.rounds.leader.job_driver import JobDriver
+from fedauc.rounds.leader.sum_round import EpochContext, SumRequest, SumResult
 from fedauc.rounds.messages.worker_messages import (
     ComputeReference,
     Evaluate,
@@ -30,11 +33,14 @@ from fedauc.rounds.policy.model_comparison import (
     has_same_interface,
     list_promotion_chunks,
 )
-from fedauc.rounds.state.record_reader import RecordReader
-from fedauc.rounds.state.records import JobStarted
+from fedauc.rounds.state.records import (
+    Record,
+    RoundRepeated,
+    SumAnnounced,
+    VersionCommitted,
+)
 from fedauc.training.contract.increments import Increments, group_increments
 from fedauc.training.contract.interface import (
-    OpenedSum,
     ProposedModel,
     Snapshot,
     Trainer,
@@ -48,26 +54,19 @@ MAX_STEP_INCREMENT_BYTES = 32 << 10
 MAX_OVERLAPPING_WORKER_COUNT = 3
 
 
-class CommittedVersion(NamedTuple):
-    """The committed state from which an epoch resumes."""
-
-    version: int
-    snapshot: Snapshot
-    pool_indexes: Mapping[int, int]  # The log index of each version in its pool.
-
-
-class TrainingDriver:
+class TrainingDriver(JobDriver):
     def __init__(
         self,
-        environment: Environment,
-        reader: RecordReader,
-        job: JobStarted,
-        base: CommittedVersion,
-        request_ids: Iterator[int],
+        context: EpochContext,
+        prepare_review: Callable[[VersionCommitted], Callable[[], VersionCommitted]],
     ) -> None:
-        self._environment, self._reader, self._job = environment, reader, job
-        self._base, self._request_ids = base, request_ids
-        self._snapshot = base.snapshot  # The newest.
+        self._context, self._prepare_review = context, prepare_review
+        self._environment, self._reader, self._job = (
+            context.environment,
+            context.reader,
+            context.job,
+        )
+        self._snapshot: Snapshot  # The newest.
         self._results: dict[int, dict[int, bytes]] = {}  # By open request ID, then by worker index.
         self._scored_increments: Increments = ()  # Those that the workers' evaluators have.
         self._scored_weights: bytes | None = None  # None until the version's evaluation starts.
@@ -81,19 +80,20 @@ class TrainingDriver:
         if isinstance(message, ReferenceResult | ShardScores) and message.round_id in self._results:
             self._results[message.round_id][worker_index] = message.data
 
-    def load_state(self) -> Steps[None]:
-        environment, job, reader, base = self._environment, self._job, self._reader, self._base
-        if increments := reader.read_increments(base.version, base.snapshot):
+    def load_state(self, snapshot: Snapshot) -> Steps[None]:
+        environment, job, reader = self._environment, self._job, self._reader
+        self._snapshot, state = snapshot, self._context.state
+        if increments := reader.read_increments(state.version, snapshot):
             self._request_scores(b"", increments)  # The workers catch up during the first round.
         pool = {
             version: reader.read_snapshot(index).pool_entries
-            for version, index in base.pool_indexes.items()
+            for version, index in state.job_state.pool_indexes.items()
         }
         chunks = yield from reader.read_chunks(
             (job.chunk_indexes[digest] for digest in job.chunk_digests),
             lambda chunk: get_chunk_part(chunk) != Part.REPORT,
         )
-        arguments = job.plan, base.version, base.snapshot, pool, chunks, increments
+        arguments = job.plan, state.version, snapshot, pool, chunks, increments
         task = partial(environment.engine.create_trainer, *arguments)
         self._trainer = yield from run_task(environment, task)
 
@@ -116,13 +116,14 @@ class TrainingDriver:
         )
         self._solver_task = environment.start_task(trainer.prepare_step)
         snapshot, is_due = self._snapshot, prepared.weight_factors > 0
-        norms, fold_index = snapshot.gradient_norms, snapshot.fold_index
-        return SumRequest(prepared.vectors, norms, trainer.plan_sum, fold_index, is_due)
+        subject = "" if snapshot.fold_index is None else f"fold {snapshot.fold_index}"
+        arguments = trainer.plan_sum, _describe_weights, subject, is_due
+        return SumRequest(prepared.vectors, snapshot.gradient_norms, *arguments)
 
-    def apply_sum(self, opened: OpenedSum, timer: PhaseTimer) -> Steps[Snapshot]:
+    def apply_sum(self, result: SumResult, timer: PhaseTimer) -> Steps[Snapshot]:
         environment, trainer = self._environment, self._trainer
         yield from wait_for_task(self._solver_task)
-        self._step = yield from run_task(environment, partial(trainer.apply_step, opened))
+        self._step = yield from run_task(environment, partial(trainer.apply_step, result.opened))
         timer.record_phase("step")
         self._scored_weights = None
         if self._step.increments or environment.worker_count <= MAX_OVERLAPPING_WORKER_COUNT:
@@ -131,7 +132,32 @@ class TrainingDriver:
         timer.record_phase("snapshot")
         return self._snapshot
 
-    def evaluate_version(self) -> Steps[VersionEvaluation]:
+    def create_record(self, result: SumResult, timer: PhaseTimer) -> Steps[Record]:
+        metrics, promotion = yield from self._evaluate_version()
+        timer.record_phase("evaluate")
+        state, participation = self._context.state, self._context.participation
+        record = VersionCommitted(
+            version=state.version + 1,
+            job_id=self._job.job_id,
+            parent_digest=state.digest,
+            leader=self._environment.replica_id,
+            created_at=self._environment.get_wall_time(),
+            member_count=participation.quorum.member_count,
+            updates=result.updates,
+            refusals=participation.list_refusals(),
+            masking=result.masking,
+            snapshot=self._snapshot,
+            metrics=metrics,
+            promotion=promotion,
+            phase_seconds=timer.phase_seconds | {"parent_commit": timer.commit_seconds},
+        )
+        if self._snapshot.is_repeated:
+            return RoundRepeated(record)
+        if promotion:
+            return (yield from run_task(self._environment, self._prepare_review(record)))
+        return record
+
+    def _evaluate_version(self) -> Steps[tuple[Metrics, Promotion | None]]:
         snapshot, environment, promotion = self._snapshot, self._environment, None
         weights = snapshot.weights or self._step.weights  # Validation may have selected others.
         if weights != self._scored_weights:
@@ -146,7 +172,7 @@ class TrainingDriver:
         metrics = yield from wait_for_task(environment.start_evaluation_task(task))
         if snapshot.is_final:
             promotion = yield from self._decide_promotion(snapshot, shard_scores, metrics.auc)
-        return VersionEvaluation(metrics, promotion)
+        return metrics, promotion
 
     def _decide_promotion(
         self, snapshot: Snapshot, shard_scores: list[bytes], auc: float
@@ -178,7 +204,7 @@ class TrainingDriver:
             self._environment.send_to_local_workers(message)
 
     def _open_request(self) -> int:
-        self._results[request_id := next(self._request_ids)] = {}
+        self._results[request_id := next(self._context.round_ids)] = {}
         return request_id
 
     def _gather_results(self, request_id: int, worker_count: int) -> Steps[list[bytes]]:
@@ -187,3 +213,13 @@ class TrainingDriver:
             yield math.inf
         results = self._results.pop(request_id)
         return [results[index] for index in range(worker_count)]
+
+
+def _describe_weights(
+    earlier: SumAnnounced, plan: SumPlan, levels: NDArray[np.uint8]
+) -> SumAnnounced:
+    """A sum that stays closed needs no announcement."""
+    if not levels.any():
+        return earlier
+    terms = plan.describe_opening(levels, earlier.terms)
+    return SumAnnounced(earlier.job_id, earlier.subject, plan.member_indexes.tolist(), terms)

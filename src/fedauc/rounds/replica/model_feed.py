@@ -11,7 +11,7 @@ from fedauc.protocol.operator_messages import Job
 from fedauc.protocol.promoted_model import PromotedModel, compute_model_digest, encode_stored_model
 from fedauc.protocol.stored_model import create_member_spec
 from fedauc.replication.contract.interface import EntryUnavailableError
-from fedauc.rounds.leader.epoch_leader import EpochLeader
+from fedauc.rounds.leader.job_leader import JobLeader
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.messages.worker_messages import (
     AddChunks,
@@ -125,7 +125,7 @@ class ModelFeed:
         self._staged = updates
         self._environment.broadcast_message(StageUpdates(updates))
 
-    def publish_state(self, leader: EpochLeader | None) -> None:
+    def publish_state(self, leader: JobLeader | None) -> None:
         """Send what only the leader's workers hold, to those that lack it."""
         environment, workers = self._environment, self._workers
         if indexes := [index for index, worker in workers.items() if not worker.has_publication]:
@@ -226,7 +226,7 @@ class ModelFeed:
     def _create_publication(
         self,
         accepted: list[UpdateRecord] | None,
-        leader: EpochLeader | None,
+        leader: JobLeader | None,
         has_parent: bool,
     ) -> Publish:
         state = self._state

@@ -22,12 +22,15 @@ from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
 from fedauc.replication.contract.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.leader.driver import MAX_FAILURE_LENGTH, describe_job_failure
-from fedauc.rounds.leader.epoch_leader import EpochLeader
 from fedauc.rounds.leader.epochs import Epochs
-from fedauc.rounds.leader.evaluation_leader import EvaluationLeader, Refinement
+from fedauc.rounds.leader.evaluation_driver import EvaluationDriver, Refinement
+from fedauc.rounds.leader.job_driver import JobDriver
 from fedauc.rounds.leader.job_leader import JobLeader
+from fedauc.rounds.leader.participation_tracker import ParticipationTracker
 from fedauc.rounds.leader.report_collector import ReportCollector
 from fedauc.rounds.leader.submission import QueuedStart, create_announcement
+from fedauc.rounds.leader.sum_round import EpochContext
+from fedauc.rounds.leader.training_driver import TrainingDriver
 from fedauc.rounds.messages.environment import Environment
 from fedauc.rounds.messages.role_messages import RoleFailure, RoleReply, RoleResult
 from fedauc.rounds.messages.worker_messages import Failure, MemberReport, Presence, RoundMessage
@@ -99,7 +102,7 @@ class ModelRuntime:
         self._term_start_time = -math.inf
         self._is_wait_unrecorded = False  # Whether this term has not yet waited for a connection.
         self._barrier_index = 0  # Rounds wait until this index is applied.
-        self._leader: EpochLeader | None = None
+        self._leader: JobLeader | None = None
         self._start: QueuedStart | None = None
         self._epochs = Epochs(environment, 0, HelperSpeeds())
         self._is_epoch_unused = False  # Started for an announced job, and has had no leader.
@@ -144,7 +147,7 @@ class ModelRuntime:
             self.stop_rounds()
 
     def handle_new_worker_host(self) -> None:
-        self._is_epoch_unused = False  # Only an `EpochLeader` repeats the key for a new host.
+        self._is_epoch_unused = False  # Only a `JobLeader` repeats the key for a new host.
 
     def handle_worker_message(
         self, worker_index: int, message: Presence | MemberReport | Failure | RoundMessage
@@ -281,25 +284,31 @@ class ModelRuntime:
         self._epochs.start_epoch((self._proposer.serving_term, next(self._proposer.round_ids)))
         self._is_epoch_unused = True
 
-    def _create_leader(self, job: Job) -> EpochLeader:
+    def _create_leader(self, job: Job) -> JobLeader:
         if not (self._is_epoch_unused and self._epochs.job_id == job.job_id):
             self._start_epoch(job.job_id)
         self._is_epoch_unused = False
-        inputs = (
+        record = self.record_reader.read_job(job)
+        context = EpochContext(
             self._environment,
             self.state,
             self.record_reader,
+            record,
+            {index: name for name, index in record.members.items()},
             self._epochs,
+            ParticipationTracker(self._environment, self.state, record),
             self._proposer.round_ids,
+            self._propose_record,
+            self.feed.stage_updates,
         )
-        evaluation_inputs = self._refinement, self._refine_bins, self._get_reports().get_report
-        leader = (
-            EvaluationLeader(*inputs, self._propose_record, *evaluation_inputs)
-            if job.evaluated_version
-            else JobLeader(
-                *inputs, self._propose_record, self.feed.stage_updates, self._prepare_review
+        if job.evaluated_version:
+            get_report = self._get_reports().get_report
+            driver: JobDriver = EvaluationDriver(
+                context, self._refinement, self._refine_bins, get_report
             )
-        )
+        else:
+            driver = TrainingDriver(context, self._prepare_review)
+        leader = JobLeader(context, driver)
         leader.participation.restore_times(self.feed.get_disconnect_time, self._epochs.waits)
         if self._repetition:
             leader.participation.record_repetition(*self._repetition)

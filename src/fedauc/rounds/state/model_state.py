@@ -25,9 +25,7 @@ from fedauc.rounds.state.records import (
     RECORD_FORMAT_VERSION,
     ArchivedVersion,
     ChunkStored,
-    CountAnnounced,
     DecodedRecord,
-    EvaluationAnnounced,
     EvaluationCommitted,
     JobAborted,
     JobDescription,
@@ -36,6 +34,7 @@ from fedauc.rounds.state.records import (
     MembersReported,
     RecordError,
     RoundRepeated,
+    SumAnnounced,
     UpdateRecord,
     VersionCommitted,
     VersionPromoted,
@@ -86,8 +85,7 @@ class JobState(msgspec.Struct):
 
     snapshot_index: int = 0  # The log index of the newest snapshot.
     repetition_index: int = 0  # That of the newest `RoundRepeated` after it, or 0.
-    count_announcements: dict[int, CountAnnounced] = {}  # The newest, by fold index.
-    evaluation_announcement: EvaluationAnnounced | None = None  # The newest.
+    announcements: dict[str, SumAnnounced] = {}  # The newest, by subject.
     pool_indexes: dict[int, int] = {}  # The log index of each version in its pool.
     report_indexes: list[int] = []  # Those of its `MembersReported`.
     members_with_new_data: set[str] = set()
@@ -117,7 +115,7 @@ class ModelState(msgspec.Struct):
     accepted: dict[int, UpdateRecord] = {}  # Each member's newest accepted update.
     previously_accepted: dict[int, UpdateRecord] = {}  # The one before. It too may lack a receipt.
     evaluated: dict[int, UpdateRecord] = {}  # Each member's newest in an evaluation.
-    # By weights digest: the log index of each `EvaluationAnnounced` whose sum has no result.
+    # By weights digest: the log index of each announced evaluation sum that has no result.
     announcement_indexes: dict[str, list[int]] = {}
     # By member index: the newest jobs that have versions, but none with an update of that member.
     missed_job_ids: dict[int, list[int]] = {}
@@ -290,10 +288,10 @@ class ModelState(msgspec.Struct):
                 self.evaluated.update({update.member_index: update for update in record.updates})
                 self._remove_announcement(record)
                 self._end_job(state="finished", evaluation=summarize_result(record.result))
-            case EvaluationAnnounced() if running_job and running_job.job_id == record.job_id:
-                self._add_announcement(record)
-            case CountAnnounced() if running_job and running_job.job_id == record.job_id:
-                job_state.count_announcements[record.fold_index] = record
+            case SumAnnounced() if running_job and running_job.job_id == record.job_id:
+                if running_job.evaluated_version:
+                    self._index_announcement(record)
+                job_state.announcements[record.subject] = record
             case RoundRepeated():
                 self._require_running_job(record.attempt.job_id)
                 job_state.repetition_index = self.applied_index
@@ -307,23 +305,22 @@ class ModelState(msgspec.Struct):
                 self._require_running_job(record.job_id)
                 self._end_job(state=record.state, reason=record.reason)
 
-    def _add_announcement(self, record: EvaluationAnnounced) -> None:
+    def _index_announcement(self, record: SumAnnounced) -> None:
         """It replaces the job's previous one of the same rows, whose parts it has too."""
-        indexes = self.announcement_indexes.setdefault(record.weights_digest, [])
-        previous = self.job_state.evaluation_announcement
+        indexes = self.announcement_indexes.setdefault(record.subject, [])
+        previous = self.job_state.announcements.get(record.subject)
         if previous and previous.row_counts == record.row_counts:
             indexes.pop()
         indexes.append(self.applied_index)
-        self.job_state.evaluation_announcement = record
 
     def _remove_announcement(self, record: EvaluationCommitted) -> None:
         """The result may be that of an earlier count, if the newest one failed."""
-        announced = self.job_state.evaluation_announcement
+        announced = self.job_state.announcements.get(record.result.weights_digest)
         counts = {member.name: member.row_counts for member in record.result.members}
         if announced and counts == dict.fromkeys(counts, (0, 0)) | announced.row_counts:
-            indexes = self.announcement_indexes.pop(announced.weights_digest)[:-1]
+            indexes = self.announcement_indexes.pop(announced.subject)[:-1]
             if indexes:
-                self.announcement_indexes[announced.weights_digest] = indexes
+                self.announcement_indexes[announced.subject] = indexes
 
     def _is_next_job(self, job_id: int) -> bool:
         return self.queue[job_id] is self.get_next_job()

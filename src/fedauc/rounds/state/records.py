@@ -212,21 +212,19 @@ class RoundRepeated(BaseRecord, frozen=True):
     attempt: VersionCommitted
 
 
-class CountAnnounced(BaseRecord, frozen=True):
-    """Precedes the first opening of a fold's counts. Any other opening has the same weights."""
+class SumAnnounced(BaseRecord, frozen=True):
+    """Precedes the opening of a sum that a job may open again, because its result can be lost.
+
+    A member that joined a repetition would be its only difference from the lost sum. So while all
+    of `member_indexes` report, each later sum of the job's `subject` has only those members.
+    """
 
     job_id: int
-    fold_index: int
-    member_indexes: list[int]
-    terms: bytes  # From `SumPlan.describe_opening`.
-
-
-class EvaluationAnnounced(BaseRecord, frozen=True):
-    """Precedes the opening of an evaluation's sum, because its result may never commit."""
-
-    job_id: int
-    weights_digest: str
-    row_counts: dict[str, tuple[int, int]]  # Those in the sum, of each member with an update.
+    subject: str  # What the sum counts: a fold, or the digest of the weights that are evaluated.
+    member_indexes: list[int] = []
+    terms: bytes = b""  # From `SumPlan.describe_opening`. A later sum must have the same weights.
+    # In an evaluation: those in the sum, of each member with an update.
+    row_counts: dict[str, tuple[int, int]] = {}
     parts: OpenedParts | None = None  # In a second record, before segments or amounts are opened.
 
 
@@ -277,8 +275,7 @@ Record = (
     | VersionCommitted
     | EvaluationCommitted
     | RoundRepeated
-    | CountAnnounced
-    | EvaluationAnnounced
+    | SumAnnounced
     | JobAborted
     | MembersReported
     | VersionPromoted
@@ -294,9 +291,10 @@ class _Envelope(msgspec.Struct):
 
 _decode_envelope = msgspec.msgpack.Decoder(_Envelope).decode
 _decoder: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
+_OLD_ANNOUNCEMENT_TYPES = "CountAnnounced", "EvaluationAnnounced"  # Of format 5.
 _TYPE_PREFIXES = {  # In any format.
-    record_type: msgspec.msgpack.encode({"type": record_type.__name__})[1:]
-    for record_type in get_args(Record)
+    name: msgspec.msgpack.encode({"type": name})[1:]
+    for name in (*(item.__name__ for item in get_args(Record)), *_OLD_ANNOUNCEMENT_TYPES)
 }
 _INLINE_PROBE_PREFIXES = tuple(  # They follow the size of a map, which has 1 or 3 bytes.
     msgspec.msgpack.encode({"type": "JobStarted", "format_version": version})[1:]
@@ -306,7 +304,7 @@ _INLINE_PROBE_PREFIXES = tuple(  # They follow the size of a map, which has 1 or
 
 def is_chunk_entry(head: bytes) -> bool | None:
     """Return whether an entry that starts with `head` is a `ChunkStored`, or None if no record."""
-    if head.startswith(_TYPE_PREFIXES[ChunkStored], 1):  # After the size of its map.
+    if head.startswith(_TYPE_PREFIXES[ChunkStored.__name__], 1):  # After the size of its map.
         return True
     return False if head.startswith(tuple(_TYPE_PREFIXES.values()), 1) else None
 
@@ -357,6 +355,8 @@ def decode_record(entry: bytes) -> DecodedRecord | None:
                 return _upgrade_job(entry, format_version)
             if envelope.type == "VersionCommitted":
                 return _upgrade_version(entry, format_version)
+        if envelope.type in _OLD_ANNOUNCEMENT_TYPES:
+            return _upgrade_announcement(entry)
         record: DecodedRecord = _decoder.decode(entry)
         if isinstance(record, JobStarted) and format_version < FIRST_BOOSTING_FORMAT_VERSION:
             return _disable_boosting(record)
@@ -372,6 +372,12 @@ def _disable_boosting(record: JobStarted) -> JobStarted:
     return msgspec.structs.replace(
         record, settings=record.settings | {"boosting_rounds": 0}, plan=plan
     )
+
+
+def _upgrade_announcement(entry: bytes) -> SumAnnounced:
+    fields = msgspec.msgpack.decode(entry)
+    subject = fields.get("weights_digest", f"fold {fields.get('fold_index')}")
+    return msgspec.convert(fields | {"type": "SumAnnounced", "subject": subject}, SumAnnounced)
 
 
 def _upgrade_job(entry: bytes, format_version: int) -> JobDescription:

@@ -19,9 +19,7 @@ from fedauc.rounds.state.records import (
     ArchivedVersion,
     CertificatesRevoked,
     ChunkStored,
-    CountAnnounced,
     DecodedRecord,
-    EvaluationAnnounced,
     EvaluationCommitted,
     EventAudited,
     JobAborted,
@@ -34,6 +32,7 @@ from fedauc.rounds.state.records import (
     RecordError,
     RetentionSet,
     RoundRepeated,
+    SumAnnounced,
     TablesErased,
     VersionCommitted,
     VersionPromoted,
@@ -179,8 +178,7 @@ class ClusterState(msgspec.Struct):
                 | EvaluationCommitted()
                 | JobAborted()
                 | MembersReported()
-                | CountAnnounced()
-                | EvaluationAnnounced()
+                | SumAnnounced()
             ):
                 if not 1 <= record.job_id < self.next_job_id:
                     raise RecordError(

@@ -4,14 +4,13 @@ from collections import defaultdict
 
 from fedauc.simulation.checker.records import (
     DEFAULT_MODEL,
-    CountAnnounced,
-    EvaluationAnnounced,
     EvaluationCommitted,
     JobAborted,
     JobQueued,
     JobStarted,
     Record,
     RoundRepeated,
+    SumAnnounced,
     VersionCommitted,
     VersionPromoted,
 )
@@ -34,7 +33,7 @@ class JobTable:
                 return self._add_job(index, record)
             case RoundRepeated():
                 return self._model_names.get(record.attempt.job_id, DEFAULT_MODEL)
-            case CountAnnounced() | EvaluationAnnounced():
+            case SumAnnounced():
                 return self._model_names.get(record.job_id, DEFAULT_MODEL)
             case VersionCommitted() | EvaluationCommitted() | JobAborted():
                 name = self._model_names.get(record.job_id, DEFAULT_MODEL)

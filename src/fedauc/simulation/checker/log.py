@@ -19,7 +19,6 @@ from fedauc.simulation.checker.records import (
     DEFAULT_MODEL,
     GENESIS_DIGEST,
     CertificatesRevoked,
-    CountAnnounced,
     Enrollment,
     EvaluationCommitted,
     JobAborted,
@@ -30,6 +29,7 @@ from fedauc.simulation.checker.records import (
     Record,
     RoundRepeated,
     Snapshot,
+    SumAnnounced,
     Update,
     VersionCommitted,
     VersionPromoted,
@@ -118,7 +118,7 @@ class LogChecker:
                 self.promotions.add_version(self._index, record, crc32, job.spec, job.submit_index)
             case RoundRepeated() if job and record.attempt.job_id == self._job_id:
                 self._check_attempt(job, record.attempt)
-            case CountAnnounced() if job and record.job_id == self._job_id:
+            case SumAnnounced() if job and record.job_id == self._job_id:
                 job.payload_checker.add_announcement(record)
             case VersionPromoted():
                 self.promotions.add_manual_promotion(self._index, record.promotion)

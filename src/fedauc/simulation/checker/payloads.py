@@ -23,7 +23,7 @@ from fedauc.simulation.checker.masked_sum import (
     MAX_OVERSIZED_SHARE_GAIN,
     Payload,
 )
-from fedauc.simulation.checker.records import CountAnnounced, JobSpec, Snapshot, VersionCommitted
+from fedauc.simulation.checker.records import JobSpec, Snapshot, SumAnnounced, VersionCommitted
 from fedauc.simulation.checker.rotation import RotationChecker
 from fedauc.simulation.checker.sum_noise import (
     NOISE_TOLERANCE,
@@ -63,11 +63,13 @@ class _Broadcast(msgspec.Struct):
     request: bytes = b""  # Only a boosting round has one.
 
 
-def _read_fold_index(broadcast: bytes) -> int | None:
+def _read_fold(broadcast: bytes) -> str | None:
+    """Return the subject of a counting round's announcement."""
     request = msgspec.msgpack.decode(broadcast, type=_Broadcast).request
     if not request:
         return None
-    return msgspec.msgpack.decode(zstandard.decompress(request), type=_Request).fold_index
+    index = msgspec.msgpack.decode(zstandard.decompress(request), type=_Request).fold_index
+    return None if index is None else f"fold {index}"
 
 
 class PayloadChecker:
@@ -86,19 +88,20 @@ class PayloadChecker:
         self._is_waiting_round = snapshot.is_waiting_round
         self._violations = violations
         self._suspects, self._has_closed_count = SuspectTracker(), False
-        self._announcements: dict[int, CountAnnounced] = {}  # The newest, by fold index.
-        self._is_fold_declared = False  # A snapshot of 0.5.0 has no `fold_index`.
+        self._announcements: dict[str, SumAnnounced] = {}  # The newest, by subject.
         self._pool: dict[int, NDArray[np.int64]] = {}  # Each entry's scoring version, newest first.
 
-    def add_announcement(self, record: CountAnnounced) -> None:
+    def add_announcement(self, record: SumAnnounced) -> None:
         """A later announcement of a fold may only add a class."""
-        earlier = self._announcements.setdefault(record.fold_index, record)
+        if not record.terms:  # That of an evaluation.
+            return
+        earlier = self._announcements.setdefault(record.subject, record)
         old, new = (np.frombuffer(x.terms, OPENED_TERM).reshape(-1, 2) for x in (earlier, record))
         is_opened = old["weight"].any(axis=0)
         if earlier.member_indexes != record.member_indexes or (old != new)[:, is_opened].any():
-            detail = f"job {record.job_id} announces two different sums of fold {record.fold_index}"
+            detail = f"job {record.job_id} announces two different sums of {record.subject}"
             self._violations.add_violation("coefficients", detail)
-        self._announcements[record.fold_index] = record
+        self._announcements[record.subject] = record
 
     def check_version(
         self,
@@ -154,29 +157,28 @@ class PayloadChecker:
         self._gradient_norms = record.snapshot.gradient_norms
         self._broadcast = record.snapshot.broadcast
         self._is_waiting_round = record.snapshot.is_waiting_round
-        self._is_fold_declared = record.snapshot.fold_index is not None
 
     def _may_close_count(self, record: VersionCommitted, lacks_members: bool) -> bool:
         """Return whether the round counts a fold, and has a reason to leave its sum closed."""
-        if (fold_index := _read_fold_index(self._broadcast)) is None or any(record.masking.levels):
+        if (fold := _read_fold(self._broadcast)) is None or any(record.masking.levels):
             return False
         # Once in a job, a counting round may stay closed until absent members return.
         may_close = lacks_members and not self._has_closed_count
-        may_close |= fold_index in self._announcements or not self._is_fold_declared
+        may_close |= fold in self._announcements
         self._has_closed_count |= may_close
         return may_close
 
     def _read_announced_weights(self, record: VersionCommitted) -> NDArray[np.uint32] | None:
         """Return the weights of an opened count's terms, or None for any other round."""
-        if (fold_index := _read_fold_index(self._broadcast)) is None:
+        if (fold := _read_fold(self._broadcast)) is None:
             return None
         levels = np.frombuffer(record.masking.levels, np.uint8).reshape(-1, 2)
-        announcement = self._announcements.get(fold_index)
+        announcement = self._announcements.get(fold)
         if announcement and announcement.member_indexes == [u.member_index for u in record.updates]:
             weights = np.frombuffer(announcement.terms, OPENED_TERM).reshape(-1, 2)["weight"]
             return np.asarray(weights * levels.any(axis=0))
         if levels.any():
-            detail = f"opens fold {fold_index} with other members than the log announced"
+            detail = f"opens {fold} with other members than the log announced"
             self._add_violation("coefficients", record, detail)
         return None
 

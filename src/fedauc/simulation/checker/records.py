@@ -49,7 +49,6 @@ class Snapshot(msgspec.Struct):
     findings: list[Finding]
     is_final: bool
     is_waiting_round: bool = False
-    fold_index: int | None = None
     suspects: list[int] = []
     skipped_members: list[int] = []
     multipliers: bytes = b""
@@ -196,19 +195,15 @@ class RoundRepeated(BaseRecord):
     attempt: VersionCommitted
 
 
-class CountAnnounced(BaseRecord):
+class SumAnnounced(BaseRecord):
     job_id: int
-    fold_index: int
+    subject: str
     member_indexes: list[int]
     terms: bytes
 
 
 class EventAudited(BaseRecord):
     """The simulation's own read of the log appends one."""
-
-
-class EvaluationAnnounced(BaseRecord):
-    job_id: int
 
 
 class JobAborted(BaseRecord):
@@ -226,8 +221,7 @@ Record = (
     | VersionCommitted
     | EvaluationCommitted
     | RoundRepeated
-    | CountAnnounced
-    | EvaluationAnnounced
+    | SumAnnounced
     | JobAborted
     | MembersReported
     | VersionPromoted

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 import pytest
 
 from fedauc.evaluation.result import MemberCounts
-from fedauc.rounds.leader.evaluation_leader import EvaluationLeader
+from fedauc.rounds.leader.evaluation_driver import EvaluationDriver
 from fedauc.rounds.state.records import EvaluationCommitted
 from fedauc.training.contract.interface import TrainingError
 from fedauc.training.contract.settings import TrainingSettings
@@ -12,14 +12,14 @@ from fedauc.training.contract.settings import TrainingSettings
 @pytest.mark.parametrize(("earlier_job_id", "has_report"), [(6, True), (7, False)])
 def test_refusal_refers_only_to_the_report_of_another_job(earlier_job_id, has_report):
     """A refinement has its own job's coarse counts in the history."""
-    leader = SimpleNamespace(
+    driver = SimpleNamespace(
         _job=SimpleNamespace(job_id=7, plan=SimpleNamespace(settings=TrainingSettings())),
         _history=SimpleNamespace(row_counts={earlier_job_id: dict.fromkeys("abc", (50, 500))}),
         _announcements=[],
     )
     members = [MemberCounts(name, "counted", (50, 500)) for name in "ab"]
     with pytest.raises(TrainingError, match="could reveal the rows of c") as error:
-        EvaluationLeader._require_difference(leader, [*members, MemberCounts("c", "missing")])
+        EvaluationDriver._require_difference(driver, [*members, MemberCounts("c", "missing")])
     assert ("fedauc job report" in str(error.value)) == has_report
 
 
@@ -27,11 +27,11 @@ def test_refusal_refers_only_to_the_report_of_another_job(earlier_job_id, has_re
 def test_refinement_that_lacks_members_does_not_replace_the_previous_count(status):
     members = [MemberCounts(name, "counted", (50, 500)) for name in "abcd"]
     record = SimpleNamespace(result=SimpleNamespace(members=members))
-    leader = SimpleNamespace(_refinement=SimpleNamespace(coarse_record=record), _can_commit=bool)
-    EvaluationLeader._require_earlier_members(leader, members)
+    driver = SimpleNamespace(get_fallback_record=lambda: record)
+    EvaluationDriver._require_earlier_members(driver, members)
     others = [*members[:2], *(MemberCounts(name, status) for name in "cd")]
     with pytest.raises(TrainingError, match="c did not count its rows again"):
-        EvaluationLeader._require_earlier_members(leader, others)
+        EvaluationDriver._require_earlier_members(driver, others)
 
 
 def test_history_has_the_evaluations_of_other_versions_with_equal_weights():
@@ -50,7 +50,7 @@ def test_history_has_the_evaluations_of_other_versions_with_equal_weights():
             for index, (version, digest) in enumerate([(3, "equal"), (4, "other"), (5, "")])
         ],
     )
-    leader = SimpleNamespace(
+    driver = SimpleNamespace(
         _state=SimpleNamespace(list_finished_evaluations=lambda: jobs, announcement_indexes={}),
         _layout=SimpleNamespace(settings=SimpleNamespace(version=5)),
         _history=SimpleNamespace(add_result=lambda result, *_: results.append(result)),
@@ -58,5 +58,5 @@ def test_history_has_the_evaluations_of_other_versions_with_equal_weights():
         _read_record=read_record,
         _refinement=None,
     )
-    list(EvaluationLeader._read_history(leader))
+    list(EvaluationDriver.load_state(driver, None))
     assert results == [0, 2]  # Release 0.5.0 stored no digest.

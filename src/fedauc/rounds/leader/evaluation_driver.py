@@ -1,4 +1,4 @@
-"""The leader's side of an evaluation: one `SumRound`, whose result ends the job.
+"""The `JobDriver` of an evaluation: one round, whose result ends the job.
 
 It adds no version. Only a `Refinement` passes from one epoch to the next, and a new leader starts
 without it.
@@ -8,22 +8,21 @@ it. So each is compared with all earlier ones, also with those whose result was 
 """
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from xxhash import xxh3_128_hexdigest
 
 from fedauc.evaluation.differences import RowCounts, count_differing_rows, find_isolation
 from fedauc.evaluation.disclosure import (
     OpeningHistory,
-    Openings,
     describe_parts,
-    select_opened_counts,
 )
 from fedauc.evaluation.figures import (
     add_weighted_recalls,
@@ -33,12 +32,7 @@ from fedauc.evaluation.figures import (
     describe_influence,
     describe_margin,
 )
-from fedauc.evaluation.holders import (
-    find_shared_parts,
-    take_absences,
-    write_absences,
-)
-from fedauc.evaluation.layout import CountVectors, EvaluationTask, Layout
+from fedauc.evaluation.layout import CountVectors, EvaluationTask, Layout, decode_task
 from fedauc.evaluation.refinement import refine_layout
 from fedauc.evaluation.result import EvaluationResult, MemberCounts
 from fedauc.evaluation.sketches import screen_histograms
@@ -50,33 +44,25 @@ from fedauc.evaluation.validity import (
     create_vectors,
     plan_counts,
 )
-from fedauc.masking.codec import UpdateCodec
-from fedauc.masking.leader import EpochMembers, LeaderAggregator
+from fedauc.masking.leader import LeaderAggregator
 from fedauc.masking.plan import Integers, SumPlan
-from fedauc.masking.quantization import Vectors
-from fedauc.masking.shares import SumShare, add_partial_sums
 from fedauc.masking.summaries import Summaries
 from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.promoted_model import decode_stored_model
 from fedauc.replication.contract.interface import EntryUnavailableError
-from fedauc.rounds.leader.driver import Steps, SumRequest, create_secret_generator, run_task
-from fedauc.rounds.leader.epoch_leader import EpochLeader
+from fedauc.rounds.leader.count_sum import CountSum
+from fedauc.rounds.leader.driver import PhaseTimer, Steps, create_secret_generator, run_task
 from fedauc.rounds.leader.epochs import Epochs
-from fedauc.rounds.leader.masked_sum import MaskedSum
-from fedauc.rounds.leader.sum_round import SumRound
-from fedauc.rounds.messages.environment import Environment
-from fedauc.rounds.messages.role_messages import OpenWithheld, RoleResult, WithheldShare
+from fedauc.rounds.leader.job_driver import JobDriver
+from fedauc.rounds.leader.sum_round import EpochContext, SumRequest, SumResult
 from fedauc.rounds.policy.quorum import CLASS_NAMES, join_names
-from fedauc.rounds.state.model_state import ModelState
-from fedauc.rounds.state.record_reader import RecordReader
 from fedauc.rounds.state.records import (
-    EvaluationAnnounced,
     EvaluationCommitted,
-    Masking,
     Record,
+    SumAnnounced,
     UpdateRecord,
 )
-from fedauc.training.contract.interface import OpenedSum, TrainingError
+from fedauc.training.contract.interface import Snapshot, TrainingError
 
 READ_RETRY_SECONDS = 0.5
 NO_ROWS_DETAIL = "has no row that did not train this version, or fewer than its min_class_rows"
@@ -101,152 +87,33 @@ class _EarlierSum(NamedTuple):
     has_report: bool
 
 
-class CountSum(MaskedSum):
-    """The helper withholds a part of its share until the leader has seen the segments' sizes."""
-
+class EvaluationDriver(JobDriver):
     def __init__(
         self,
-        epochs: Epochs,
-        version: int,
-        layout: Layout,
-        vectors: Vectors,
-        *limits: int,
-        earlier_members: Sequence[int] = (),
-    ) -> None:
-        """`limits` are the member count and `min_sum_rows`.
-
-        If all `earlier_members` have updates, the sum has only those.
-        """
-        self._layout, self._codec = layout, UpdateCodec(layout.length, UNIT_NORMS)
-        members = EpochMembers(limits[0])
-        aggregator = LeaderAggregator(members, version, self._codec, vectors, earlier_members)
-        super().__init__(epochs, aggregator, limits[0], limits[1], layout.open_length)
-        self._own_share = np.zeros((2, layout.length), np.uint32)
-        self._withheld_share: bytes | None = None
-
-    def handle_result(self, message: RoleResult) -> None:
-        if isinstance(message, WithheldShare):
-            self._withheld_share = message.values
-        super().handle_result(message)
-
-    def open_sum(
-        self, partial_sums: Sequence[SumShare], generator: np.random.Generator
-    ) -> tuple[OpenedSum, Masking]:
-        """The result has no aggregate, because `select_parts` returns the sum."""
-        self._own_share = add_partial_sums(partial_sums).get_gradients()
-        summaries, _ = self.aggregator.summarize_updates()
-        opened = OpenedSum(self._codec.create_empty_aggregate(0), summaries, b"")
-        return opened, self.describe_masking(has_wrapped=False)
-
-    def select_parts(
-        self, openings: Openings, holder_counts: Integers
-    ) -> Steps[tuple[CountVectors, CountVectors]]:
-        """Return the sum without its segments and amounts, and which of its counts may be opened.
-
-        `holder_counts` has the number of members in each class's sum.
-        """
-        layout, length = self._layout, self._layout.open_length
-        sums = CountVectors(layout, np.zeros((2, layout.length), np.int64))
-        difference = self._own_share[:, :length] - self.get_helper_sum().get_gradients()
-        sums.values[:, :length] = difference.view(np.int32)
-        if layout.settings.weight_column:
-            # If few rows have an amount, even their counts by threshold would reveal their scores.
-            is_opened = CountVectors(layout, np.zeros((2, layout.length), np.bool_))
-            is_opened.amount_row_counts[0, -1] = True
-            yield from self._open_withheld_counts(sums, is_opened)
-            if sums.amount_row_counts[0, -1] >= self._min_sum_rows:
-                is_opened.amount_row_counts[0] = True
-                yield from self._open_withheld_counts(sums, is_opened)
-        is_shared = None
-        if layout.has_absence_bin:
-            is_opened = CountVectors(layout, np.zeros((2, layout.length), np.bool_))
-            write_absences(is_opened, 1)
-            yield from self._open_withheld_counts(sums, is_opened)
-            is_shared = find_shared_parts(take_absences(sums), holder_counts)
-        return sums, select_opened_counts(layout, sums, self._min_sum_rows, openings, is_shared)
-
-    def open_parts(self, sums: CountVectors, is_opened: CountVectors) -> Steps[None]:
-        """Complete `sums`. The arguments are the results of `select_parts`."""
-        yield from self._open_withheld_counts(sums, is_opened)
-        if self._layout.has_absence_bin:
-            write_absences(sums, 0)
-
-    def _open_withheld_counts(self, sums: CountVectors, is_opened: CountVectors) -> Steps[None]:
-        epochs, selection = self._epochs, np.packbits(is_opened.values).tobytes()
-        self._withheld_share = None
-        request = OpenWithheld(epochs.epoch_id, self.aggregator.version, selection)
-        epochs.send_request(epochs.helper_id, request)
-        while self._withheld_share is None:
-            yield math.inf
-        helper_share = np.frombuffer(self._withheld_share, np.uint32)
-        difference = self._own_share[is_opened.values] - helper_share
-        sums.values[is_opened.values] = difference.view(np.int32)
-
-
-class EvaluationLeader(EpochLeader):
-    def __init__(
-        self,
-        environment: Environment,
-        state: ModelState,
-        reader: RecordReader,
-        epochs: Epochs,
-        round_ids: Iterator[int],
-        propose_record: Callable[[Record], int],
+        context: EpochContext,
         refinement: Refinement | None,
         start_refinement: Callable[[Refinement], None],
         get_report: Callable[[str], DataReport | None],
     ) -> None:
-        super().__init__(environment, state, reader, epochs, stage_updates=lambda _: None)
-        self._propose_record, self._start_refinement = propose_record, start_refinement
-        task = msgspec.msgpack.decode(self._job.snapshot.broadcast, type=EvaluationTask)
+        self._context, self._start_refinement = context, start_refinement
+        self._environment, self._state, self._job = context.environment, context.state, context.job
+        task = decode_task(self._job.snapshot.broadcast)
         self._first_layout = task.layout
         self._layout = refinement.layout if refinement else task.layout
-        self._refinement, self._reader, self._get_report = refinement, reader, get_report
-        model, finished = decode_stored_model(task.model), state.list_finished_evaluations()
+        self._refinement, self._get_report = refinement, get_report
+        model, finished = decode_stored_model(task.model), self._state.list_finished_evaluations()
         self._weights_digest = xxh3_128_hexdigest(model.weights + model.ensemble)
         self._metrics = model.metrics
         self._history = OpeningHistory(self._layout.settings, model.feature_spec)
-        self._previous = reader.read_evaluation(finished[-1]) if finished else None
-        self.participation.open_round(is_waiting_round=True, previous_findings=[])
-        self._round = SumRound(self._context, next(round_ids))
-        self._sum: CountSum | None = None
+        self._previous = context.reader.read_evaluation(finished[-1]) if finished else None
+        self._announcements: list[SumAnnounced] = []  # Of the sums without a result.
+        # These belong to the round.
+        self._sum: CountSum
         self._planned: CountPlan
-        self._announcements: list[EvaluationAnnounced] = []  # Of the sums without a result.
-        self._steps = self._run_evaluation()
+        self._sums: CountVectors
+        self._is_opened: CountVectors
 
-    def handle_role_result(self, message: RoleResult) -> None:
-        if self._sum:
-            self._sum.handle_result(message)
-
-    def _run_evaluation(self) -> Steps[None]:
-        refinement = self._refinement
-        yield from self._read_history()
-        try:
-            record, sums = yield from self._run_round()
-        except TrainingError:
-            # For example, a small member has left, and a second sum would reveal its scores.
-            if not (refinement and self._can_commit(refinement.coarse_record)):
-                raise
-            self._propose_record(refinement.coarse_record)
-            return
-        number = refinement.number + 1 if refinement else 1
-        if layout := refine_layout(self._layout, sums, self._first_layout, number):
-            self._start_refinement(Refinement(layout, record, number))
-        else:
-            self._propose_record(record)
-
-    def _can_commit(self, record: EvaluationCommitted) -> bool:
-        active_indexes = set(self._state.list_active_members().values())
-        return active_indexes.issuperset(update.member_index for update in record.updates)
-
-    def _require_earlier_members(self, members: list[MemberCounts]) -> None:
-        """The previous count states its error, and is better than one that lacks members."""
-        if self._refinement and self._can_commit(record := self._refinement.coarse_record):
-            for old, new in zip(record.result.members, members, strict=True):
-                if any(old.row_counts) and new.status in ("missing", "declined"):
-                    raise TrainingError(f"{new.name} did not count its rows again")
-
-    def _read_history(self) -> Steps[None]:
+    def load_state(self, snapshot: Snapshot) -> Steps[None]:
         indexes = list(self._state.announcement_indexes.get(self._weights_digest, ()))
         for job in self._state.list_finished_evaluations():
             is_same = job.evaluation and job.evaluation.weights_digest == self._weights_digest
@@ -264,82 +131,93 @@ class EvaluationLeader(EpochLeader):
             record = self._refinement.coarse_record
             self._history.add_result(record.result, record.amount_row_counts, record.sketches)
 
-    def _read_record(self, index: int) -> Steps[EvaluationAnnounced | EvaluationCommitted]:
+    def create_request(self) -> Steps[SumRequest]:
+        generator = create_secret_generator(self._environment)
+        draw_vectors = partial(create_vectors, self._layout, self._metrics, generator)
+        vectors = yield from run_task(self._environment, draw_vectors)
+        arguments = self._plan_sum, self._describe_sum, self._weights_digest
+        return SumRequest(vectors, UNIT_NORMS, *arguments, create_sum=self._create_sum)
+
+    def apply_sum(self, result: SumResult, timer: PhaseTimer) -> Steps[None]:
+        members = self._list_screened_members()
+        openings = self._history.list_openings({item.name: item.row_counts for item in members})
+        holder_counts = np.count_nonzero([member.row_counts for member in members], axis=0)
+        self._sums, self._is_opened = yield from self._sum.select_parts(openings, holder_counts)
+        yield from self._announce_parts(self._sums, self._is_opened)
+        yield from self._sum.open_parts(self._sums, self._is_opened)
+
+    def create_record(self, result: SumResult, timer: PhaseTimer) -> Steps[Record | None]:
+        sums, is_opened = self._sums, self._is_opened
+        sketches = yield from self._withhold_similar_histograms(sums)
+        screening = msgspec.msgpack.decode(result.opened.screening_reply, type=CountScreening)
+        warning = describe_influence(screening.auc_change)
+        record = EvaluationCommitted(
+            self._job.job_id,
+            self._environment.replica_id,
+            result.updates,
+            result.masking,
+            self._create_result(self._list_screened_members(), sums, is_opened, warning),
+            (sums.amount_row_counts[0] * is_opened.amounts[0, :, 0]).tolist(),
+            sketches,
+        )
+        number = self._refinement.number + 1 if self._refinement else 1
+        if layout := refine_layout(self._layout, sums, self._first_layout, number):
+            self._start_refinement(Refinement(layout, record, number))
+        return None if layout else record
+
+    def get_fallback_record(self) -> EvaluationCommitted | None:
+        """For example, a small member has left, and a second sum would reveal its scores."""
+        record = self._refinement.coarse_record if self._refinement else None
+        indexes = {update.member_index for update in record.updates} if record else set()
+        return record if indexes.issubset(self._state.list_active_members().values()) else None
+
+    def _require_earlier_members(self, members: list[MemberCounts]) -> None:
+        """The previous count states its error, and is better than one that lacks members."""
+        if record := self.get_fallback_record():
+            for old, new in zip(record.result.members, members, strict=True):
+                if any(old.row_counts) and new.status in ("missing", "declined"):
+                    raise TrainingError(f"{new.name} did not count its rows again")
+
+    def _read_record(self, index: int) -> Steps[SumAnnounced | EvaluationCommitted]:
         """Let the event loop run first. An error would end the generator, so wait for a repair."""
         yield -math.inf
         while True:
             with suppress(EntryUnavailableError):
-                record = self._reader.read_record(index)
-                assert isinstance(record, EvaluationAnnounced | EvaluationCommitted)
+                record = self._context.reader.read_record(index)
+                assert isinstance(record, SumAnnounced | EvaluationCommitted)
                 return record
             yield self._environment.get_monotonic_time() + READ_RETRY_SECONDS
 
-    def _run_round(self) -> Steps[tuple[EvaluationCommitted, CountVectors]]:
-        environment, layout, plan = self._environment, self._layout, self._job.plan
-        generator = create_secret_generator(environment)
-        draw_vectors = partial(create_vectors, layout, self._metrics, generator)
-        vectors = yield from run_task(environment, draw_vectors)
-        while self._epochs.helper_id is None:
-            yield math.inf
-        limits = len(plan.row_ceilings), plan.settings.min_sum_rows
-        announced = self._state.job_state.evaluation_announcement
-        # A member that joined a repetition would be its only difference from the lost sum.
-        indexes = (
-            sorted(self._job.members[name] for name in announced.row_counts) if announced else []
-        )
-        self._sum = CountSum(
-            self._epochs, self._state.version, layout, vectors, *limits, earlier_members=indexes
-        )
-        request = SumRequest(vectors, UNIT_NORMS, self._plan_sum)
-        _, updates, masking = yield from self._round.run(
-            request, self._sum, generator, self._announce_sum
-        )
-        members, screening = self._list_screened_members()
-        openings = self._history.list_openings({item.name: item.row_counts for item in members})
-        holder_counts = np.count_nonzero([member.row_counts for member in members], axis=0)
-        sums, is_opened = yield from self._sum.select_parts(openings, holder_counts)
-        yield from self._announce_parts(sums, is_opened)
-        yield from self._sum.open_parts(sums, is_opened)
-        sketches = yield from self._withhold_similar_histograms(sums)
-        warning = describe_influence(screening.auc_change)
-        result = self._create_result(members, sums, is_opened, warning)
-        counts = (sums.amount_row_counts[0] * is_opened.amounts[0, :, 0]).tolist()
-        fields = result.job_id, environment.replica_id, updates, masking, result, counts, sketches
-        return EvaluationCommitted(*fields), sums
+    def _create_sum(self, epochs: Epochs, aggregator: LeaderAggregator, min_rows: int) -> CountSum:
+        self._sum = CountSum(epochs, aggregator, min_rows, self._layout)
+        return self._sum
 
-    def _list_screened_members(self) -> tuple[list[MemberCounts], CountScreening]:
-        assert self._sum and self._sum.screening
+    def _list_screened_members(self) -> list[MemberCounts]:
         result = self._sum.screening
+        assert result
         updates, levels = self._sum.list_updates(), np.frombuffer(result.levels, np.uint8)
         counted = self._planned.row_counts * (self._planned.plan.get_term_levels(levels) > 0)
-        screening = msgspec.msgpack.decode(result.reply, type=CountScreening)
-        return self._list_members(updates, counted), screening
+        return self._list_members(updates, counted)
 
-    def _announce_sum(self, plan: SumPlan, levels: NDArray[np.uint8]) -> Steps[None]:
-        members, _ = self._list_screened_members()
+    def _describe_sum(
+        self, earlier: SumAnnounced, plan: SumPlan, levels: NDArray[np.uint8]
+    ) -> SumAnnounced:
+        members, indexes = self._list_screened_members(), plan.member_indexes.tolist()
         self._require_rows(members)
         self._require_difference(members)  # The screener may have left out some.
-        names = {self._names[index] for index in plan.member_indexes.tolist()}
+        names = {self._context.member_names[index] for index in indexes}
         row_counts = {item.name: item.row_counts for item in members if item.name in names}
-        announced = self._state.job_state.evaluation_announcement
-        if not (announced and announced.row_counts == row_counts):
-            record = EvaluationAnnounced(self._job.job_id, self._weights_digest, row_counts)
-            yield from self._commit_announcement(record)
+        if earlier.row_counts == row_counts:
+            return earlier
+        return SumAnnounced(earlier.job_id, earlier.subject, indexes, row_counts=row_counts)
 
     def _announce_parts(self, sums: CountVectors, is_opened: CountVectors) -> Steps[None]:
         if is_opened.values[:, self._layout.open_length :].any():
             # The record has counts of alerts, so the rules for a result's histogram apply to it.
             sketches = yield from self._withhold_similar_histograms(sums)
             parts = describe_parts(self._layout, sums, is_opened, sketches)
-            announced = self._state.job_state.evaluation_announcement
-            assert announced
-            yield from self._commit_announcement(msgspec.structs.replace(announced, parts=parts))
-
-    def _commit_announcement(self, record: EvaluationAnnounced) -> Steps[None]:
-        if self._state.job_state.evaluation_announcement != record:
-            self._propose_record(record)
-        while self._state.job_state.evaluation_announcement != record:
-            yield math.inf
+            record = self._context.get_announcement(self._weights_digest)
+            yield from self._context.commit_announcement(replace(record, parts=parts))
 
     def _withhold_similar_histograms(self, sums: CountVectors) -> Steps[bytes]:
         """Set their counts to 0, and return the sketches of the others."""
@@ -438,19 +316,22 @@ class EvaluationLeader(EpochLeader):
 
     def _list_members(self, updates: list[UpdateRecord], counted: Integers) -> list[MemberCounts]:
         """`counted` is [len(updates), 2]."""
-        participation, ceilings = self.participation, self._job.plan.row_ceilings
+        participation, ceilings = self._context.participation, self._job.plan.row_ceilings
         members = {name: MemberCounts(name, "missing") for name in sorted(self._job.members)}
-        for name, reason in self.get_status(self._state.jobs[-1]).declined_members.items():
+        for name, reason in participation.list_declines().items():
             members[name] = MemberCounts(name, "declined", detail=reason)
         for finding in participation.list_refusals():
-            name = self._names[finding.member_index]
+            name = self._context.member_names[finding.member_index]
             members[name] = MemberCounts(name, "excluded", detail=finding.reason)
         for update, row_counts in zip(updates, counted.tolist(), strict=True):
-            name, limits = self._names[update.member_index], ceilings[update.member_index]
+            name, limits = (
+                self._context.member_names[update.member_index],
+                ceilings[update.member_index],
+            )
             member = _describe_member(name, update.row_counts, tuple(row_counts), limits)
             findings = report.findings if (report := self._get_report(name)) else []
             details = member.detail, *(item.text for item in findings[:MAX_DETAIL_FINDING_COUNT])
-            members[name] = msgspec.structs.replace(member, detail="; ".join(filter(None, details)))
+            members[name] = replace(member, detail="; ".join(filter(None, details)))
         return list(members.values())
 
     def _create_result(
