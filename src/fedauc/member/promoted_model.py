@@ -61,11 +61,14 @@ class PromotionFollower:
         if message.log_index < self._min_log_index:
             return
         self._min_log_index, self._is_withdrawn = message.log_index, False
-        models = {recent.digest: recent.data for recent in self._recent_promotions}
-        if data := message.data or models.get(message.digest):
+        if data := message.data or self.find_model(message.digest):
             self.promoted = msgspec.structs.replace(message, data=data)
             self._recent_promotions.append(self.promoted)
             self._has_changed.set()
+
+    def find_model(self, digest: bytes) -> bytes:
+        """Return the data of a recent promotion, or no bytes."""
+        return next((item.data for item in self._recent_promotions if item.digest == digest), b"")
 
     def reset_history(self) -> None:
         """After a forced generation, log indexes can be lower than before."""

@@ -36,5 +36,5 @@ def encode_replica_message(message: ReplicaMessage) -> list[bytes]:
 
 
 def _is_long(model: RoundModel | None) -> bool:
-    parts = (model.broadcast or b"", *model.increments) if model else ()
+    parts = (model.broadcast or b"", *model.increments, *(model.delta or ())) if model else ()
     return sum(map(len, parts)) >= MIN_SHARED_BYTES

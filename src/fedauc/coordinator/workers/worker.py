@@ -33,6 +33,7 @@ from fedauc.protocol.member_messages import (
     encode_message,
     parse_model_path,
 )
+from fedauc.protocol.model_delta import compress_increments
 from fedauc.protocol.promoted_model import ServedModel
 from fedauc.replication.contract.generation import INITIAL_DIGEST, Generation
 from fedauc.rounds.messages.role_messages import StartRound
@@ -160,7 +161,7 @@ class Worker:
             raise RefusedError(REVOKED_SERVER_REASON)
 
         def send_message(message: ReplicaMessage) -> None:
-            for data in encode_replica_message(message):
+            for data in encode_replica_message(compress_increments(message, link.held_model)):
                 connection.send(data, self._state_machine.is_large_member(link))
 
         link = MemberLink(

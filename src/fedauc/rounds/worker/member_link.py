@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import DEFAULT_MODEL, Identity
 from fedauc.protocol.member_messages import Position, Proposal, ReplicaMessage, WorkerHost
+from fedauc.protocol.promoted_model import PromotedModel
 from fedauc.rounds.worker.shard import HeldUpdate
 
 # A correct member sends one message per model. The rest of the allowance is for retries.
@@ -35,6 +36,7 @@ class MemberLink:
     proposal: Proposal | None = None  # The one that was sent since the newest model.
     noticed_job_id: int = 0
     announced_spec: bytes = b""  # Of the last announcement since the member subscribed.
+    held_model: PromotedModel | None = None  # The last one that the member has received or named.
     has_declined: bool = False
     message_allowance: int = MESSAGES_PER_MODEL
 

@@ -4,17 +4,17 @@ A member that has restarted does not know the log index of the model in its file
 only after a linearizable read, which a deposed leader cannot complete.
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
 
 from fedauc.protocol.promoted_model import NO_PROMOTION, ModelDigest, PromotedModel
+from fedauc.rounds.worker.member_link import MemberLink
 
 
 @dataclass(slots=True)
 class _Subscriber:
-    send: Callable[[PromotedModel], None]
+    link: MemberLink
     digest: ModelDigest  # From its `Subscribe`, until that is answered.
     read_id: int
     log_index: int = 0  # Of the newest promotion whose model it has.
@@ -37,12 +37,10 @@ class PromotionDelivery:
             if subscriber.read_id > previous_read_id:
                 self._send_promotion(subscriber)
 
-    def add_subscriber(
-        self, name: str, send: Callable[[PromotedModel], None], digest: ModelDigest, read_id: int
-    ) -> None:
+    def add_subscriber(self, link: MemberLink, digest: ModelDigest, read_id: int) -> None:
         """`read_id` is 0 if the subscription needs no linearizable read."""
-        self._subscribers[name] = _Subscriber(send, digest, read_id)
-        self._send_promotion(self._subscribers[name])
+        self._subscribers[link.name], link.held_model = _Subscriber(link, digest, read_id), None
+        self._send_promotion(self._subscribers[link.name])
 
     def remove_subscriber(self, name: str) -> None:
         del self._subscribers[name]
@@ -53,11 +51,12 @@ class PromotionDelivery:
             return
         if promoted is None and subscriber.digest and subscriber.read_id:
             subscriber.digest = b""  # It names a model that a restore has discarded.
-            subscriber.send(NO_PROMOTION)
+            subscriber.link.send(NO_PROMOTION)
         if promoted is None or promoted.log_index == subscriber.log_index:
             return
+        subscriber.link.held_model = promoted
         if promoted.digest == subscriber.digest:
             promoted = msgspec.structs.replace(promoted, data=b"")
         if promoted.digest:
             subscriber.log_index, subscriber.digest = promoted.log_index, b""
-        subscriber.send(promoted)
+        subscriber.link.send(promoted)

@@ -217,7 +217,7 @@ class Subscriptions:
             link.read_id = next(self._read_ids)
             self._send(RequestRead(link.read_id))
         self._report_presence(link, message.decline)
-        self.promotions.add_subscriber(link.name, link.send, message.promoted_digest, link.read_id)
+        self.promotions.add_subscriber(link, message.promoted_digest, link.read_id)
         if message.report:
             self._send(MemberReport(link.name, message.report))
         for update in filter(None, (message.unanswered, message.next_unanswered)):
