@@ -195,7 +195,7 @@ async def test_member_declines_and_retries_a_file_whose_name_is_not_utf8(
     monkeypatch.setattr(member_module, "LOAD_RETRY_SECONDS", 0.01)
     member.connections[0] = SimpleNamespace(send=sent.append, discard_messages=lambda _: None)
     member.handle_message(0, Leadership(1))
-    assignment = SimpleNamespace(job_id=1, plan=SimpleNamespace(trained_job_id=None))
+    assignment = SimpleNamespace(job_id=1, plan=SimpleNamespace(first_kind="network"))
     task = asyncio.create_task(member._join_job(assignment))
     await wait_until_async(lambda: len(attempts) > 1 or task.done())
     assert task.cancel()
