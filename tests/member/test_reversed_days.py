@@ -1,9 +1,13 @@
 """A reversed day is left out, and valid files that resemble one are not."""
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from fedauc.api import extend_consent
+from fedauc.data.features.spec import FeatureSettings
+from fedauc.data.partitions.loading import read_holdout
 from testing.window_bank import ROW_COUNT, WindowBank
 
 REVERSALS = {
@@ -191,3 +195,30 @@ def test_dated_days_of_reviewed_alerts_are_used_if_their_classes_are_alike(tmp_p
     bank.fit_spec(create_alerts)
     tables = {f"day-{day}": bank.draw_table(create_alerts, 340, 0) for day in range(30)}
     assert bank.count_excluded_rows(tables) == 0
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_days_of_a_new_scam_are_used_but_offset_days_are_not(tmp_path, seed):
+    """The scam shifts other columns than the usual fraud does, and none of them far."""
+
+    def draw_day(fraud_count, scam_count=0, offset=0):
+        kinds = generator.permutation(np.repeat([0, 1, 2], [600, fraud_count, scam_count]))
+        values = 10 + generator.normal(shifts[kinds])
+        columns = {f"x{index}": column for index, column in enumerate(values.T)}
+        return columns | {"label": np.roll(kinds > 0, offset)}
+
+    bank = WindowBank(tmp_path, seed, day_count=0)
+    generator, shifts = bank.generator, np.zeros((3, 30))
+    shifts[1, :10], shifts[2, :10], shifts[2, 10:20] = 0.5, generator.uniform(-0.3, 0), 0.6
+    pq.write_table(pa.table(draw_day(100)), path := tmp_path / "table.parquet")
+    bank.spec = read_holdout(path, "label", FeatureSettings()).spec
+    maturities, scam_day_count = [0.25, 0.5, 0.7, 0.9] + [1] * 12, 1 + seed % 4
+    tables = {
+        f"day-{20 - age}": pa.table(
+            draw_day(round(100 * share), round(400 * share) * (age < scam_day_count))
+        )
+        for age, share in enumerate(maturities)
+    }
+    assert bank.count_excluded_rows(tables) == 0
+    tables[f"day-{5 + seed}"] = pa.table(draw_day(100, offset=1))
+    assert bank.count_excluded_rows(tables) == 700

@@ -10,9 +10,9 @@ from fedauc.data.encoding.labels import AMBIGUOUS_LABEL_REASON, lists_label_f
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.partitions.samples import Partition, RowCounts, add_counts, sum_row_counts
 from fedauc.member.data_history import JobRecord
+from fedauc.member.labelled_days import LabelledDays
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_finding import PartitionFinding
-from fedauc.member.unlabelled_days import list_unlabelled_paths
 from fedauc.protocol.data_report import LABEL_RATE, DataFinding
 
 CEILING_FACTOR, MIN_EXCESS_FRAUD_COUNT = 5, 100
@@ -22,7 +22,10 @@ MIN_STANDARD_ERRORS = 5.0
 
 
 def check_labels(
-    partitions: Sequence[Partition], spec: FeatureSpec, row_ceilings: RowCounts | None
+    partitions: Sequence[Partition],
+    days: LabelledDays,
+    spec: FeatureSpec,
+    row_ceilings: RowCounts | None,
 ) -> Iterator[PartitionFinding]:
     # `F` means false only if the member also writes `T`, or the held-out table writes `F`.
     is_f_known = lists_label_f(spec.labels) or (spec.statistics and spec.statistics.has_label_f)
@@ -31,8 +34,7 @@ def check_labels(
         message = DataFinding(kind="label_spelling", text=AMBIGUOUS_LABEL_REASON, is_fault=True)
         yield PartitionFinding(message, found)
 
-    sketches = {item.path: item.id_sketch for item in partitions if item.id_sketch}
-    paths = set(list_unlabelled_paths({p.path: p.row_counts for p in partitions}, sketches))
+    paths = set(days.list_unlabelled_paths())
     if found := [item for item in partitions if item.path in paths]:
         others = sum_row_counts([item for item in partitions if item.path not in paths])
         message = _create_rate_finding(sum_row_counts(found), others, "on the other days")

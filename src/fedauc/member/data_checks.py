@@ -23,9 +23,10 @@ from fedauc.member.column_findings import check_columns, check_flags
 from fedauc.member.consent import Consent
 from fedauc.member.count_findings import check_copies, check_labels, compare_counts
 from fedauc.member.data_history import MAX_OLDER_JOB_COUNT, DataHistory, JobRecord, PartitionRecord
+from fedauc.member.labelled_days import LabelledDays
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_finding import PartitionFinding
-from fedauc.member.reversed_days import check_inverted_labels, check_offset_labels
+from fedauc.member.reversed_days import check_contrasts
 from fedauc.protocol.data_report import DataFinding
 
 # A file that holds a 30-day window with this many fraud rows gains one on 99% of the days.
@@ -55,14 +56,16 @@ def check_partitions(
     row_ceilings: RowCounts | None,
     consent: Consent,
     history: DataHistory,
+    delay_quantiles: Sequence[float] = (),
 ) -> CheckResult:
     """`job` has only its IDs and its label. `entries` are the readable files, in path order."""
     filled = [entry for entry in entries if any(entry.partition.row_counts)]
     partitions = [entry.partition for entry in filled]
+    sketches = {item.path: item.id_sketch for item in partitions if item.id_sketch}
+    days = LabelledDays({p.path: p.row_counts for p in partitions}, sketches, delay_quantiles)
     findings = [
-        *check_labels(partitions, spec, row_ceilings),
-        *check_inverted_labels(filled),
-        *check_offset_labels(filled),
+        *check_labels(partitions, days, spec, row_ceilings),
+        *check_contrasts(filled, days),
         *check_columns(filled, spec, row_limits),
         *check_flags(filled, spec),
         *map(_create_consent_finding, consent.list_refused_columns(spec.optional_columns)),

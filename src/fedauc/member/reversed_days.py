@@ -2,8 +2,10 @@
 
 Invariant: only whole days are left out, and only if several other days of the member differ. A
 file of fraud cases or of refunds can look reversed, but it is small or its day has other files.
-A file without a date counts as a day only if its fraud rows equal other files' legitimate rows,
-and differ from its own.
+
+A file's *contrast* is the difference between its classes' distributions in every column. Inverted
+labels negate the member's usual contrast, and labels of other rows leave only sampling error. A new
+fraud pattern does neither, because it has a contrast of its own.
 """
 
 from collections import Counter, defaultdict
@@ -11,34 +13,33 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from itertools import compress
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedauc.data.features.column_statistics import (
     DISTINCT,
     MAGNITUDES,
+    MIN_ROW_COUNT,
+    MISSING,
+    QUANTILE_COUNT,
     QUANTILES,
-    Profile,
     Values,
-    compare_profiles,
 )
 from fedauc.data.fitting.profiling import MIN_TAIL_DISTINCT_COUNT
 from fedauc.data.partitions.samples import Partition
 from fedauc.member.count_findings import MIN_EXCESS_FRAUD_COUNT, VOLUME_FACTOR
+from fedauc.member.label_model import MIN_EXPECTED_FRAUD_COUNT, MIN_OTHER_DAY_COUNT
+from fedauc.member.labelled_days import Day, LabelledDays, parse_day
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_finding import PartitionFinding
-from fedauc.member.unlabelled_days import MIN_OTHER_DAY_COUNT, Day, parse_day
 from fedauc.protocol.data_report import DataFinding
 
 MAX_MAGNITUDE_FACTOR = 3.0  # Between a negated column's median and the table's.
 MIN_JUMP_FACTOR = 3.0  # Between a column's change to a negated day, and its usual daily change.
-# Positions on the line from the other days' legitimate rows, at 0, to their fraud rows, at 1.
-MAX_FRAUD_POSITION, MIN_LEGITIMATE_POSITION = 0.25, 0.5
-MIN_OFFSET_FRAUD_COUNT, MIN_OFFSET_FILE_COUNT = 50, 6  # Fewer give uncertain positions.
-MIN_DEVIATIONS = 6.0  # Median absolute ones, or four standard deviations.
-MIN_INVERSION_DEVIATIONS = 4.0  # Fewer suffice, because both classes must have moved.
-MIN_USUAL_POSITION = 0.8  # Of the median file. Sampling error alone can give 0.5.
-MAX_OFFSET_SEPARATION = 0.5  # Between a file's two positions. A weekend can lower both.
-MAX_OFFSET_RATE_FACTOR = 1.5  # An attack adds fraud rows to the usual ones, but an offset does not.
-_CENTRAL_QUANTILES = slice(QUANTILES.start + 2, QUANTILES.stop - 2)
+MIN_STANDARD_ERRORS = 4.0  # Between a faulty file's contrast and the usual one.
+# What the fault leaves unexplained: in all columns over the other files' mean square, and in any
+# column as Kuiper's statistic.
+MAX_RESIDUAL_RATIO, MAX_COLUMN_STATISTIC = 2.0, 2.5
+MAX_OFFSET_RATE_FACTOR = 1.5  # An attack adds fraud rows to the expected ones. An offset does not.
 
 
 def select_whole_days(
@@ -98,106 +99,82 @@ def changes_gradually(suspects: Collection[Partition], values: Mapping[Partition
     )
 
 
-def check_inverted_labels(entries: Sequence[CacheEntry]) -> Iterator[PartitionFinding]:
-    """In such a file, each class resembles the other one of the other days."""
-    others = [item for item in entries if np.less(*item.partition.row_counts)]
-    candidates = [
-        item
-        for item in entries
-        if (counts := item.partition.row_counts)[0] >= max(MIN_EXCESS_FRAUD_COUNT, counts[1])
-    ]
-    if not candidates or len(others) < MIN_OTHER_DAY_COUNT:
-        return
-    positions, legitimate_positions = _locate_classes(candidates, others).T
-    is_suspect = (positions < MAX_FRAUD_POSITION) & (legitimate_positions > MIN_LEGITIMATE_POSITION)
-    suspects = list(compress(candidates, is_suspect))
-    outliers = compress(candidates, is_suspect & (positions < _compute_outlier_limit(others)))
-    # Only these are compared with undated files. Equal classes have positions by sampling error.
-    confirmed = {
-        item.partition
-        for item in suspects
-        if _has_legitimate_values(item, others) and not _has_legitimate_values(item, [item])
-    }
+def check_contrasts(
+    entries: Sequence[CacheEntry], days: LabelledDays
+) -> Iterator[PartitionFinding]:
+    def may_be_inverted(item: Partition) -> bool:
+        return item.row_counts[0] >= max(MIN_EXCESS_FRAUD_COUNT, item.row_counts[1])
+
+    def may_be_offset(item: Partition) -> bool:
+        max_rate = MAX_OFFSET_RATE_FACTOR * days.get_expected_rate(item.path)
+        return MIN_EXPECTED_FRAUD_COUNT <= item.row_counts[0] <= max_rate * item.row_counts[1]
+
     partitions = [entry.partition for entry in entries]
-    found = select_whole_days({item.partition for item in outliers}, partitions)
-    found += select_whole_days(confirmed, partitions, includes_undated=True)
-    if found := list(dict.fromkeys(found)):
+    entries = [entry for entry in entries if min(entry.summary.row_counts) >= MIN_ROW_COUNT]
+    is_usual = np.array([np.less(*entry.partition.row_counts) for entry in entries], np.bool_)
+    files = [entry.partition for entry in entries]
+    if is_usual.sum() < MIN_OTHER_DAY_COUNT or not any(
+        may_be_inverted(item) or may_be_offset(item) for item in files
+    ):
+        return
+    is_inverted, is_offset = _classify_contrasts(entries, is_usual)
+    inverted = set(filter(may_be_inverted, compress(files, is_inverted)))
+    if found := select_whole_days(inverted, partitions, includes_undated=True):
         text = "a day's labels are inverted: each class resembles the other class of the other days"
         yield PartitionFinding(DataFinding(kind="label_excess", text=text, is_fault=True), found)
-
-
-def check_offset_labels(entries: Sequence[CacheEntry]) -> Iterator[PartitionFinding]:
-    """In such a file, the fraud rows are a random sample of all rows."""
-    files = [
-        item
-        for item in entries
-        if MIN_OFFSET_FRAUD_COUNT <= item.partition.row_counts[0] < item.partition.row_counts[1]
-    ]
-    if len(files) < MIN_OFFSET_FILE_COUNT:
-        return
-    positions, legitimate_positions = _locate_across_halves(files).T
-    median = np.median(positions)
-    limit = min(MAX_FRAUD_POSITION, median - MIN_DEVIATIONS * np.median(abs(positions - median)))
-    if not limit > 0 or median < MIN_USUAL_POSITION:
-        return  # The columns do not separate this member's classes clearly enough.
-    rates = np.array([np.divide(*item.partition.row_counts) for item in files])
-    is_suspect = (positions < limit) & (rates <= MAX_OFFSET_RATE_FACTOR * np.median(rates))
-    is_suspect &= positions - legitimate_positions < MAX_OFFSET_SEPARATION
-    suspects = {
-        item.partition
-        for item in compress(files, is_suspect)
-        if _has_legitimate_values(item, [item])
-    }
-    if found := select_whole_days(suspects, [entry.partition for entry in entries]):
+    offset = set(filter(may_be_offset, compress(files, is_offset)))
+    if found := select_whole_days(offset, partitions):
         text = "a day's labels belong to other rows: unlike on other days, its classes are alike"
         yield PartitionFinding(DataFinding(kind="label_offset", text=text, is_fault=True), found)
 
 
-def _compute_outlier_limit(entries: Sequence[CacheEntry]) -> float:
-    """Return the position below which a large sample differs from the fraud rows of `entries`.
+def _classify_contrasts(
+    entries: Sequence[CacheEntry], is_usual: NDArray[np.bool_]
+) -> Iterator[NDArray[np.bool_]]:
+    """Yield which files have the negated contrast of the files `is_usual`, and which have none."""
+    contrasts = np.stack([_compute_contrast(entry.summary.values) for entry in entries])
+    errors = np.sqrt([[sum(1 / count for count in entry.summary.row_counts)] for entry in entries])
+    # Each file is compared with the others, or its own sampling error would seem to be usual.
+    weights = is_usual[:, None] / errors**2
+    usual = ((weights * contrasts).sum(axis=0) - weights * contrasts) / (weights.sum() - weights)
+    norms = np.linalg.norm(usual, axis=1, keepdims=True).clip(1e-9)
+    projections = (contrasts * usual).sum(axis=1, keepdims=True) / norms
+    median = np.median(projections[is_usual])
+    deviations = (median - projections) / errors
+    # The lower limit is the deviation of a Brownian bridge along its first principal component.
+    spread = max(1.5 * np.median(abs(deviations[is_usual])), QUANTILE_COUNT**0.5 / np.pi)
 
-    If their classes are alike, positions are sampling error, which the legitimate rows measure.
+    def measure_residuals(factor: int) -> NDArray[np.float64]:
+        """Return each file's mean square, and the highest Kuiper's statistic of its columns."""
+        columns = ((contrasts - factor * usual) / errors).reshape(
+            len(errors), -1, QUANTILE_COUNT + 1
+        )
+        statistics = columns.max(axis=2, initial=0) - columns.min(axis=2, initial=0)
+        return np.stack([np.square(columns).mean(axis=(1, 2)), statistics.max(axis=1)], axis=1)
+
+    # Without a contrast, only sampling error remains. A negated one also varies from day to day.
+    square, statistic = np.quantile(measure_residuals(1)[is_usual], [0.5, 0.9], axis=0).T
+    limits = {
+        -1: (MAX_RESIDUAL_RATIO * square[1], max(statistic[1], MAX_COLUMN_STATISTIC)),
+        0: (MAX_RESIDUAL_RATIO * square[0], MAX_COLUMN_STATISTIC),
+    }
+    for factor, limit in limits.items():
+        yield (
+            (deviations[:, 0] >= MIN_STANDARD_ERRORS * spread)
+            & (projections[:, 0] <= (factor / 2 + 1 / 4) * median)
+            & (measure_residuals(factor) <= limit).all(axis=1)
+        )
+
+
+def _compute_contrast(values: Values) -> NDArray[np.float64]:
+    """`values` is [column, class, field]. Exchanging the classes negates the result.
+
+    A column gives the difference of the classes' distribution functions at `QUANTILE_COUNT` points,
+    and that of their missing shares.
     """
-    positions = _locate_across_halves(entries)
-    fraud, legitimate = (item[np.isfinite(item)] for item in positions.T)
-    if not (len(fraud) and len(legitimate)):
-        return -np.inf
-    return float(np.median(fraud) - MIN_INVERSION_DEVIATIONS * np.median(abs(legitimate)))
-
-
-def _locate_across_halves(entries: Sequence[CacheEntry]) -> Values:
-    """A file's own sampling error would make its classes look separate."""
-    positions, halves = np.empty((len(entries), 2), np.float32), (entries[::2], entries[1::2])
-    for index in 0, 1:
-        positions[index::2] = _locate_classes(halves[index], halves[1 - index])
-    return positions
-
-
-def _locate_classes(entries: Sequence[CacheEntry], others: Sequence[CacheEntry]) -> Values:
-    """Return [entry, class] of the positions between the classes of `others`, or NaN."""
-    usual = np.ma.median(_stack_quantiles(others), axis=0)  # type: ignore[no-untyped-call]
-    fraud, legitimate = usual
-    spreads = np.ma.masked_equal(usual.ptp(axis=(0, 2)), 0)[:, None]
-    direction = (fraud - legitimate) / spreads
-    offsets = (_stack_quantiles(entries) - legitimate) / spreads
-    return np.ma.filled((offsets * direction).sum(axis=(2, 3)) / (direction**2).sum(), np.nan)
-
-
-def _stack_quantiles(entries: Sequence[CacheEntry]) -> np.ma.MaskedArray:
-    """Return [entry, class, column, quantile]."""
-    values = np.stack([entry.summary.values[..., _CENTRAL_QUANTILES] for entry in entries])
-    return np.ma.masked_invalid(values.swapaxes(1, 2))
-
-
-def _has_legitimate_values(entry: CacheEntry, others: Sequence[CacheEntry]) -> bool:
-    """Return whether no column tells the fraud rows from the legitimate ones of one of `others`."""
-
-    def get_profile(item: CacheEntry, class_index: int) -> Profile:
-        return Profile(item.summary.row_counts[class_index], item.summary.values[:, class_index])
-
-    columns = [name for name, _ in entry.summary.columns]
-    profiles = [get_profile(item, 1) for item in others]
-    # A few rows differ significantly from no class.
-    min_row_count = max(item.row_count for item in profiles) / 2
-    profiles = [item for item in profiles if item.row_count >= min_row_count]
-    return not all(compare_profiles(profiles, get_profile(entry, 0), columns))
+    quantiles, missing_shares = values[..., QUANTILES], values[..., MISSING]
+    points = np.sort(quantiles.reshape(len(values), 1, -1, 1), axis=2)[:, :, ::2]
+    shares = (quantiles[:, :, None] <= points).mean(axis=3)
+    is_measured = ~np.isnan(quantiles).any(axis=(1, 2))
+    factors = (is_measured * (1 - missing_shares.max(axis=1)))[:, None]
+    return np.hstack([factors * (shares[:, 0] - shares[:, 1]), np.diff(missing_shares)]).ravel()

@@ -11,13 +11,17 @@ from msgspec.structs import replace
 from fedauc.api import extend_consent
 from fedauc.data.encoding import distinct_ids
 from fedauc.data.encoding.distinct_ids import SketchBuilder
-from fedauc.member.unlabelled_days import list_unlabelled_paths, parse_day
+from fedauc.member.labelled_days import LabelledDays, parse_day
 from testing.window_bank import DAY_COUNT, ROW_COUNT, WindowBank, set_labels
+
+
+def list_unlabelled_paths(counts, sketches=None):
+    return LabelledDays(counts, sketches or {}).list_unlabelled_paths()
 
 
 def list_unlabelled_days(fraud_counts):
     counts = {f"day={day}/rows.csv": (count, 10_000) for day, count in enumerate(fraud_counts)}
-    return [parse_day(path)[0] for path in list_unlabelled_paths(dict(sorted(counts.items())))]
+    return [parse_day(path)[0] for path in list_unlabelled_paths(counts)]
 
 
 @pytest.mark.parametrize(
