@@ -1,7 +1,9 @@
 """The public Python API. docs/operators/jobs.md has an example."""
 
+from importlib import import_module
 from typing import TYPE_CHECKING
 
+from fedauc.client.card import ModelCard, create_model_card
 from fedauc.client.jobs.check import JobCheck
 from fedauc.client.model_file import TrainedModel, load_model, save_model
 from fedauc.client.operator.cluster import Cluster, JobError
@@ -28,6 +30,7 @@ from fedauc.protocol.operator_messages import (
 )
 
 if TYPE_CHECKING:
+    from fedauc.client.adaptation.fitting import adapt_model
     from fedauc.client.onnx.export import export_onnx
 
 __all__ = [
@@ -46,6 +49,7 @@ __all__ = [
     "JobStatus",
     "MemberOutcome",
     "MemberSummary",
+    "ModelCard",
     "ModelSummary",
     "Predictor",
     "Progress",
@@ -55,8 +59,10 @@ __all__ = [
     "TrainedModel",
     "TrainedRowNotes",
     "VersionSummary",
+    "adapt_model",
     "approve_candidate",
     "compare_models",
+    "create_model_card",
     "evaluate_model",
     "export_onnx",
     "extend_consent",
@@ -69,9 +75,8 @@ __all__ = [
 
 
 def __getattr__(name: str) -> object:
-    """Import `onnx` on use: it is large, and its protobuf version can conflict with a program's."""
-    if name != "export_onnx":
+    """Import Numba and `onnx` on use: both are large, and protobuf versions can conflict."""
+    modules = {"adapt_model": "adaptation.fitting", "export_onnx": "onnx.export"}
+    if name not in modules:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    from fedauc.client.onnx.export import export_onnx
-
-    return export_onnx
+    return getattr(import_module(f"fedauc.client.{modules[name]}"), name)

@@ -10,6 +10,8 @@ allow for that, and tend to DeLong's with more rows. See journal/decisions/auc-i
 """
 
 import math
+from collections.abc import Sequence
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -54,9 +56,24 @@ def estimate_auc(
         degrees = (len(rows) - 1) * (0 < auc < 1) + _PRIOR_ROW_COUNT
         dispersion = (squares + _PRIOR_ROW_COUNT * _PRIOR_DISPERSION) / degrees
         ratio += NORMAL_QUANTILE**2 * design_effect * dispersion / len(rows)
-    center = (auc + ratio / 2) / (1 + ratio)
-    margin = math.sqrt(ratio * auc * (1 - auc) + ratio**2 / 4) / (1 + ratio)
-    return Estimate(auc, error, max(center - margin, 0.0), min(center + margin, 1.0))
+    return _add_wilson_interval(auc, error, ratio)
+
+
+def estimate_share(values: NDArray[Any], cluster_ids: ClusterIds | None = None) -> Estimate | None:
+    """Return the mean of `values`, which are from 0 to 1. None stands for no rows."""
+    if not len(values):
+        return None
+    share, count = float(values.mean()), len(values) / _compute_design_effect([values], cluster_ids)
+    error = math.sqrt(max(share * (1 - share), 0) / count)
+    return _add_wilson_interval(share, error, NORMAL_QUANTILE**2 / count)
+
+
+def _add_wilson_interval(share: float, error: float, ratio: float) -> Estimate:
+    center = (share + ratio / 2) / (1 + ratio)
+    margin = math.sqrt(ratio * share * (1 - share) + ratio**2 / 4) / (1 + ratio)
+    return Estimate(
+        share, error, min(max(center - margin, 0.0), share), max(min(center + margin, 1.0), share)
+    )
 
 
 def compare_auc(
@@ -91,9 +108,7 @@ def compute_shares_below(scores: NDArray[np.float32], others: NDArray[np.float32
     return np.asarray(ranks / (2 * len(others)))
 
 
-def _compute_design_effect(
-    classes: tuple[Placements, Placements], cluster_ids: ClusterIds | None
-) -> float:
+def _compute_design_effect(classes: Sequence[Placements], cluster_ids: ClusterIds | None) -> float:
     """Return the factor of at least 1 by which correlation within clusters raises the variance."""
     if cluster_ids is None:
         return 1.0

@@ -72,7 +72,7 @@ def show_evaluation(
         amount_column=amount_column,
         fraud_rate=fraud_rate,
         may_fork=True,
-        notes=_find_notes([model]),
+        notes=find_notes([model]),
     )
     if json_output:
         print_json(evaluation)
@@ -168,7 +168,7 @@ def show_comparison(
         all_rows=all_rows,
         csv=parse_csv_options(csv),
         may_fork=True,
-        notes=_find_notes([first, second]),
+        notes=find_notes([first, second]),
     )
     if json_output:
         print_json(comparison)
@@ -200,7 +200,7 @@ def _resolve_model(name: str, operator: Path | None, model_name: str) -> "Traine
         return cluster.get_model(int(name), model_name)
 
 
-def _find_notes(names: list[str]) -> "TrainedRowNotes | None":
+def find_notes(names: list[str]) -> "TrainedRowNotes | None":
     """Return those beside the first model file that is in a member's directory."""
     from fedauc.member.trained_rows import TRAINED_DIRECTORY, TrainedRowNotes
 
@@ -214,9 +214,8 @@ def _print_limits(selection_error: str, models: "list[TrainedModel | str]") -> N
         print(f"Rows that the split rule never trains on: no result, because {selection_error}")
     has_reserved_rows = all(isinstance(m, str) or m.feature_spec.member_rule for m in models)
     print(RESERVED_ROWS_WARNING if has_reserved_rows else MEMBER_ROWS_WARNING)
-    if days := [
-        m.adaptation.report.last_day for m in models if not isinstance(m, str) and m.adaptation
-    ]:
+    reports = [m.adaptation.report for m in models if not isinstance(m, str) and m.adaptation]
+    if days := [report.last_day for report in reports if report.last_day]:
         print(f"warning: the adaptation has used rows up to {max(days)}; use later rows")
 
 

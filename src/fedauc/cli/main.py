@@ -8,7 +8,19 @@ from typing import Annotated
 import typer
 
 from fedauc import __version__
-from fedauc.cli import coordinator, export, history, job, member, predict, status, synth, verify
+from fedauc.cli import (
+    coordinator,
+    export,
+    history,
+    job,
+    member,
+    model_card,
+    predict,
+    status,
+    synth,
+    verify,
+)
+from fedauc.cli.adapt import write_adapted_model
 from fedauc.cli.allow import update_consent
 from fedauc.cli.approval import approve_model, restore_model, show_review
 from fedauc.cli.audit import show_audit
@@ -39,6 +51,8 @@ app.command("simulate")(simulate_job)
 app.command("predict")(predict.predict_scores)
 app.command("evaluate")(show_evaluation)
 app.command("compare")(show_comparison)
+app.command("adapt")(write_adapted_model)
+app.add_typer(model_card.app, name="model")
 app.command("init")(init_deployment)
 app.command("enroll")(enroll_identity)
 app.command("revoke")(revoke_identity)

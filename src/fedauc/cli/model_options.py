@@ -19,3 +19,7 @@ AmountColumn = Annotated[
     str | None,
     typer.Option(help="Alert by `expected_loss`: the probability of fraud times this column."),
 ]
+ModelFile = Annotated[str, typer.Argument(help="A safetensors model file.")]
+TimeColumn = Annotated[
+    str | None, typer.Option(help="The column of the payment's time. Default: found by its name.")
+]

@@ -8,11 +8,17 @@ from typing import Annotated
 import typer
 
 from fedauc.cli.csv_option import CsvOptions, parse_csv_options
-from fedauc.cli.model_options import AllowedModules, AmountColumn, FalsePositiveRate, FraudRate
+from fedauc.cli.model_options import (
+    AllowedModules,
+    AmountColumn,
+    FalsePositiveRate,
+    FraudRate,
+    ModelFile,
+)
 
 
 def predict_scores(
-    model: Annotated[str, typer.Argument(help="A safetensors model file.")],
+    model: ModelFile,
     table: Annotated[str, typer.Argument(help="A file, directory, glob or URL; needs no label.")],
     output: Annotated[str, typer.Option(help="The .parquet or .csv file or s3:// URL to write.")],
     keep_column: Annotated[

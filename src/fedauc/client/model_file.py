@@ -57,25 +57,47 @@ class AdaptationReport(msgspec.Struct, frozen=True, kw_only=True):
     """How `adapt_model` decided. Each pair of row counts is (fraud, legitimate)."""
 
     outcome: str
-    private_columns: list[str]
-    ignored_columns: dict[str, str]  # Why each other column of the table is no feature.
-    time_column: str
-    first_validation_day: date
-    last_day: date
-    training_row_counts: tuple[int, int]
-    validation_row_counts: tuple[int, int]
-    validation_note: str  # Whether the validation rows have trained the shared model.
-    auc_gain: Estimate | None  # Of the trees, kept or not. None if none were trained.
+    auc_gain: Estimate | None = None  # Of the trees on the validation rows, even if not kept.
+    private_columns: list[str] = []  # Features only if the trees are kept.
+    ignored_columns: dict[str, str] = {}  # Why each other column of the table is no feature.
+    time_column: str | None
+    last_training_day: date | None = None
+    last_day: date | None
+    training_row_counts: tuple[int, int] = (0, 0)
+    validation_row_counts: tuple[int, int] = (0, 0)
+    validation_note: str = ""  # Whether those rows have trained the shared model.
+    threshold_row_counts: tuple[int, int] = (0, 0)
     fraud_rate: float
     amount_column: str | None
 
+    def list_facts(self) -> dict[str, str]:
+        gain, rows = self.auc_gain, "{:,} fraud and {:,} legitimate rows".format
+        facts = {
+            "Outcome": self.outcome,
+            "AUC gain of the trees": gain
+            and f"{gain.value:+.4f} ({gain.low:+.4f} to {gain.high:+.4f})",
+            "Training": self.last_training_day
+            and f"{rows(*self.training_row_counts)}, up to {self.last_training_day}",
+            "Validation": self.last_training_day
+            and f"{rows(*self.validation_row_counts)}, up to {self.last_day}. "
+            f"{self.validation_note}",
+            "Thresholds": rows(*self.threshold_row_counts),
+            "Private columns": ", ".join(self.private_columns),
+            "Unused columns": ", ".join(
+                map("{0[0]} ({0[1]})".format, self.ignored_columns.items())
+            ),
+            "Expected loss": self.amount_column
+            and f"of {self.amount_column}, for a fraud rate of {self.fraud_rate:.3g}",
+        }
+        return {name: text for name, text in facts.items() if text}
 
-class Adaptation(msgspec.Struct, frozen=True, kw_only=True):
+
+class Adaptation(msgspec.Struct, frozen=True):
     report: AdaptationReport
     shared_feature_count: int
     shared_metrics: Metrics | None
     trees: LocalTrees | None  # None if the shared model gives the score.
-    loss_thresholds: list[Threshold]  # Of the expected loss, at the report's `fraud_rate`.
+    loss_thresholds: list[Threshold] = []  # Of the expected loss, at the report's `fraud_rate`.
 
 
 class TrainedModel(msgspec.Struct, frozen=True, kw_only=True):
@@ -114,7 +136,7 @@ class TrainedModel(msgspec.Struct, frozen=True, kw_only=True):
                 f"most {MAX_FALSE_POSITIVE_RATE:g}, such as 0.001 for 0.1%"
             )
         if not rates or false_positive_rate < rates[0]:
-            source = "validation days" if self.adaptation else "held-out table"
+            source = "adaptation" if self.adaptation else "held-out table"
             raise ModelFileError(
                 f"false-positive rate {false_positive_rate:g}: the model's {source} had too "
                 "few legitimate rows" + (f" for a rate below {rates[0]:g}" if rates else "")

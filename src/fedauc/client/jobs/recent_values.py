@@ -23,7 +23,7 @@ from fedauc.data.features.spec import (
 )
 from fedauc.data.splitting.hashed_table import HashedTable
 from fedauc.data.splitting.row_hashes import Hashes, Mask, decode_days
-from fedauc.data.splitting.split_rules import find_row_days
+from fedauc.data.splitting.split_rules import find_transaction_days, list_time_columns
 from fedauc.protocol.data_report import MAX_VALUE_HASH_COUNT, DataFinding
 from fedauc.rounds.policy.model_comparison import NEW_CATEGORY, RECENT_COLUMN, RECENT_VALUE
 from fedauc.training.contract.imputation import list_optional_inputs
@@ -83,7 +83,10 @@ def _sample_rows(holdout: Holdout) -> tuple[NDArray[np.intp], Days | None]:
     else:
         batches = list(holdout.take_rows(rows))
         table = HashedTable(batches, labels[rows], batches[0].cells.column_names)
-        days = find_row_days(table, holdout.spec)
+        if rule := find_transaction_days(
+            table, list_time_columns(table.column_names, holdout.spec)
+        ):
+            days = decode_days(table.hash_rows(rule))
     if days is None or len(np.unique(days[is_kept := ~labels[rows] & (days != MISSING_DAY)])) < 2:
         return rows[~labels[rows]], None
     return rows[is_kept], days[is_kept]

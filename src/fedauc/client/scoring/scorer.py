@@ -5,7 +5,7 @@ rounding whatever order their matrix products sum in.
 """
 
 import logging
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import accumulate, pairwise, starmap
 from typing import Any
 
@@ -25,7 +25,7 @@ from fedauc.data.features.column_statistics import MIN_ROW_COUNT, find_shifts
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.fitting.compatibility import complete_statistics
 from fedauc.data.fitting.profiling import PROFILE_ROW_COUNT, profile_sample
-from fedauc.data.read_ahead import Result
+from fedauc.data.read_ahead import Item, Result
 
 logger = logging.getLogger(__name__)
 
@@ -101,6 +101,17 @@ class Scorer:
 
         return compute_effects
 
+    def map_items(
+        self, function: Callable[[Item], Result], items: Iterable[Item]
+    ) -> Iterator[tuple[Item, Result]]:
+        """Call a `function` that scores rows concurrently, and yield in input order."""
+        core_count = pa.cpu_count() if self._is_built_in else 1  # A module may not be thread-safe.
+        if not self._may_fork or core_count <= MAX_THREAD_COUNT:
+            return map_on_threads(function, items, min(core_count, MAX_THREAD_COUNT))
+        # The processes then share the rules' compiled code.
+        self.compute_scores(np.empty((0, self.spec.input_width), np.float32))
+        return map_on_processes(function, items, min(core_count, MAX_PROCESS_COUNT))
+
     def map_batches(
         self, source: PredictionInput, process_batch: Callable[[Batch], Result]
     ) -> Iterator[tuple[Batch, Result]]:
@@ -114,14 +125,7 @@ class Scorer:
             flag_check.report_ambiguous_cells()
             return
         sampler = RowSampler((0, PROFILE_ROW_COUNT), seed=0)
-        core_count = pa.cpu_count() if self._is_built_in else 1  # A module may not be thread-safe.
-        map_items, worker_limit = map_on_threads, MAX_THREAD_COUNT
-        if self._may_fork and core_count > MAX_THREAD_COUNT:
-            map_items, worker_limit = map_on_processes, MAX_PROCESS_COUNT
-            # The processes then share the rules' compiled code.
-            self.compute_scores(np.empty((0, self.spec.input_width), np.float32))
-        batches = source.read_batches()
-        for batch, result in map_items(process_batch, batches, min(core_count, worker_limit)):
+        for batch, result in self.map_items(process_batch, source.read_batches()):
             sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
             flag_check.add_batch(batch)
             yield batch, result

@@ -6,6 +6,7 @@ content security policy allows the bundled script and style, by digest, and noth
 
 import base64
 import hashlib
+from collections.abc import Sequence
 from importlib import resources
 from string import Template
 
@@ -18,15 +19,19 @@ SCRIPT_NAMES = ("dom.js", "charts.js", "tables.js", "alerts.js", "evaluations.js
 
 def render_page(view: View | None) -> str:
     """Embed `view`. Without one, the page polls the server that delivered it."""
+    return render_document("page.html", SCRIPT_NAMES, view)
+
+
+def render_document(template_name: str, script_names: Sequence[str], view: object) -> str:
     style = _read_asset("style.css")
-    script = "".join(map(_read_asset, SCRIPT_NAMES))
+    script = "".join(map(_read_asset, script_names))
     policy = (
         f"default-src 'none'; script-src {_hash_source(script)}; style-src {_hash_source(style)}; "
         "connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'"
     )
     # Without "<", the JSON cannot end its element or open a comment.
     data = msgspec.json.encode(view).decode().replace("<", "\\u003c")
-    template = Template(_read_asset("page.html"))
+    template = Template(_read_asset(template_name))
     return template.substitute(policy=policy, style=style, script=script, data=data)
 
 

@@ -55,7 +55,7 @@ logger = logging.getLogger(__name__)
 
 MAX_LEVEL_COUNT = 12  # An integer column with at most this many values also gets indicators.
 MAX_LEVELS, MAX_QUANTITY_COUNT = 512, 256  # Over all columns.
-_LISTED_REASON = "listed in features.ignore"
+LISTED_REASON = "listed in features.ignore"
 _LINE_OUTPUT = 0.25  # At 1, the line cost unordered codes 0.01 AUC.
 _KNOT_QUANTILES = [NormalDist().cdf(score) for score in np.linspace(-3.5, 3.5, 29)]
 
@@ -92,7 +92,7 @@ def fit_features(
     inherited_reasons = {
         normalize_column_name(column): reason
         for column, reason in earlier_reasons.items()
-        if reason not in (*TEMPORARY_REASONS, _LISTED_REASON)
+        if reason not in (*TEMPORARY_REASONS, LISTED_REASON)
     }
 
     def fit_column(name: str) -> NumericFeature | CategoricalColumn:
@@ -119,7 +119,7 @@ def fit_features(
     with create_column_executor(len(columns)) as executor:
         futures = {column: executor.submit(fit_column, column) for column in columns}
     fitted: dict[str, NumericFeature | CategoricalColumn] = {}
-    reasons = dict.fromkeys(settings.ignore, _LISTED_REASON)
+    reasons = dict.fromkeys(settings.ignore, LISTED_REASON)
     for column in sorted(futures, key=normalize_column_name):
         try:
             fitted[column], reasons[column] = futures[column].result(), "every category is rare"

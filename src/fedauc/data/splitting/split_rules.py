@@ -11,7 +11,6 @@ from typing import get_args
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from fedauc.data.encoding.days import (
     UTC_ZONE,
@@ -236,7 +235,7 @@ def _find_day_rule(
     member_column = promoted and promoted.member_rule and promoted.member_rule.time_column
     max_error, day_ranges = MAX_SHARE_ERROR * min(fraction, 1 - fraction), {}
     unread_columns = []
-    for column in _list_time_columns(table, spec):
+    for column in list_time_columns(table.batches[0].cells.column_names, spec):
         rule = _create_day_rule(table, column, fraction)
         has_undated_rows, day_range, day_count = _measure_days(table, rule)
         shares = table.compute_class_shares(table.mark_selected_rows(rule))
@@ -254,23 +253,21 @@ def _find_day_rule(
     return min(day_ranges, key=day_ranges.__getitem__, default=None)
 
 
-def find_row_days(table: HashedTable, spec: FeatureSpec) -> NDArray[np.int32] | None:
-    """Return the days of the timestamp with the shortest range of several days, if there is one."""
+def find_transaction_days(table: HashedTable, columns: list[str]) -> SplitRule | None:
+    """Return the rule of the column with the shortest range of several days, if there is one."""
     day_ranges = {}
-    for column in _list_time_columns(table, spec):
+    for column in columns:
         rule = _create_day_rule(table, column, 0)
         has_undated_rows, day_range, _ = _measure_days(table, rule)
         if day_range and not has_undated_rows:
             day_ranges[rule] = day_range
-    if not day_ranges:
-        return None
-    return decode_days(table.hash_rows(min(day_ranges, key=day_ranges.__getitem__)))
+    return min(day_ranges, key=day_ranges.__getitem__, default=None)
 
 
-def _list_time_columns(table: HashedTable, spec: FeatureSpec) -> list[str]:
+def list_time_columns(columns: list[str], spec: FeatureSpec) -> list[str]:
     return [
         column
-        for column in exclude_columns(table.batches[0].cells.column_names, spec.column_names)
+        for column in exclude_columns(columns, spec.column_names)
         if spec.ignored_columns.get(column) == "timestamp" or is_named_as_time(column)
         if not is_named_as_mutable(column)
     ]
