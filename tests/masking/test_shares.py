@@ -52,7 +52,8 @@ def check_range(values, generator):
     )
     holder.open_round(5, vectors)
     leader = LeaderAggregator(EpochMembers(1), 5, UpdateCodec(len(values), (1, 1)), vectors)
-    key_fields = Route.LEADER, stream.compute_key_tag(holder.key_pair.public_key), member.public_key
+    key_tag = stream.compute_key_tag(holder.key_pair.public_key)
+    key_fields = Route.LEADER, 1, key_tag, member.public_key
     headers = np.array([(0, (64, 0), (64, 0), (1, 0), *key_fields)], HEADER_DTYPE)
     keys = leader.add_updates(np.arange(1), headers, None, compute_products(masked, vectors))
     assert not any(map(len, leader.check_updates()))

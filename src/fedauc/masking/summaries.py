@@ -17,12 +17,13 @@ HEADER_DTYPE = np.dtype(
         ("row_counts", "<u4", 2),
         ("batch_sizes", "<u2", 2),
         ("score_counts", "<u2", 2),
-        ("route", "<u4"),
+        ("route", "<u2"),
+        ("weight_ratio", "<u2"),
         ("key_tag", "<u4"),
         ("key", f"V{KEY_BYTES}"),
     ]
 )
-KEY_FIELDS = struct.Struct(f"<II{KEY_BYTES}s")  # The last three fields.
+KEY_FIELDS = struct.Struct(f"<HHI{KEY_BYTES}s")  # The last four fields.
 ROTATION_FORMAT_VERSION = 5  # Of a member that omits the terms which are not due.
 MAX_ROUND_SCORE_COUNT = 2**20  # A version's scores then take at most 2 MiB of its log entry.
 _GRID_CODES = (np.arange(len(GRID)) * CODES_PER_POINT - MAX_SCORE_CODE).astype(np.int16)
@@ -39,6 +40,7 @@ class Summaries(NamedTuple):
     lacks_required_members: bool = False  # If so, the sum must stay closed. See `LeaderAggregator`.
     follows_rotation: NDArray[np.bool_] | bool = False  # By update.
     earlier_terms: bytes = b""  # See `create_plan`. Empty if `lacks_required_members`.
+    weight_ratios: Integers | None = None  # By update: the requested one.
 
 
 def compute_histogram(score_codes: NDArray[np.int16]) -> NDArray[np.uint8]:

@@ -46,6 +46,7 @@ class CheckResult(NamedTuple):
     findings: list[LocalFinding]
     job: JobRecord
     has_new_data: bool  # False in a first job.
+    days: LabelledDays
 
 
 def check_partitions(
@@ -118,7 +119,7 @@ def check_partitions(
             message = DataFinding(kind="unchanged", text=text, is_steady=is_case_file)
             findings.append(PartitionFinding(message))
     reported = [_create_local_finding(item, consent, levels, len(entries)) for item in findings]
-    return CheckResult(used, reported, job, has_new_data)
+    return CheckResult(used, reported, job, has_new_data, days)
 
 
 def _create_consent_finding(column: str) -> PartitionFinding:

@@ -6,7 +6,7 @@ Rows reach the disk only after a job has named the columns, and only those with 
 
 import shlex
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
@@ -44,6 +44,7 @@ from fedauc.member.data_history import DataHistory, JobRecord, load_history, sav
 from fedauc.member.partition_cache import CacheEntry, PartitionCache, read_revisions
 from fedauc.member.reserve import RESERVE_DIRECTORY, ReserveFile
 from fedauc.member.row_keys import RowKey, create_row_key
+from fedauc.member.sample_weights import weigh_sample
 from fedauc.member.trained_rows import TrainedRows, describe_trained_rows, hash_partitions
 from fedauc.protocol.data_report import (
     MAX_FINDING_LENGTH,
@@ -67,7 +68,7 @@ class DataFaultError(FedaucError):
 
 class CheckedRows(NamedTuple):
     rows: MemberRows
-    row_counts: RowCounts  # With the rows that the job's report filter removed from `rows`.
+    row_counts: RowCounts  # With the rows that the report filter or the label model removed.
     job: JobRecord
     findings: list[LocalFinding]  # Faults first, and steady findings last.
     columns: list[str]
@@ -175,6 +176,7 @@ class DataLoader:
         seed: int,
         attempt_id: str = "",
         row_ceilings: RowCounts | None = None,
+        label_delay_days: Sequence[float] = (),
     ) -> CheckedRows:
         """Changes only the cache, so a job that never starts leaves no trace."""
         min_limit = MIN_SAMPLE_FACTOR * min(self._config.min_class_rows, MAX_BATCH_ROWS)
@@ -187,7 +189,9 @@ class DataLoader:
         job = JobRecord(job_id=job_id, attempt_id=attempt_id, label=normalize_column_name(label))
 
         def check_entries(entries: list[CacheEntry]) -> CheckResult:
-            return check_partitions(job, entries, spec, row_limits, row_ceilings, consent, history)
+            return check_partitions(
+                job, entries, spec, row_limits, row_ceilings, consent, history, label_delay_days
+            )
 
         with self._take_cache():
             self._last_job, files = JobRequest(request, row_limits), scan_source(self.source)
@@ -337,7 +341,7 @@ class DataLoader:
                 if not (short_files := cache.remove_short_entries(sample)):
                     # NumPy cannot reuse the pages that Arrow keeps after reading the files.
                     pa.default_memory_pool().release_unused()
-                    rows = encode_sample(sample, spec, seed)
+                    rows = encode_sample(weigh_sample(sample, result.days), spec, seed)
                     pa.default_memory_pool().release_unused()
                     return rows, sample.row_counts, result
                 plan = SamplePlan(row_limits, sample.row_counts, extension_count=extension_count)

@@ -25,6 +25,7 @@ from fedauc.member.label_model import (
     Floats,
     fit_label_model,
 )
+from fedauc.training.contract.fraud_weights import MAX_WEIGHT_RATIO
 
 MIN_SKETCHED_FRAUD_COUNT = 20  # Of a gap's expected labels, among the IDs in the files' sketches.
 MIN_FEED_SHARE = 0.2  # Of the median day's labels: those that arrive in other files.
@@ -80,10 +81,10 @@ class LabelledDays:
         self._day_count = len(days)
         self._day_indexes = dict.fromkeys(row_counts, len(days))
         self._day_indexes |= {path: index for index, day in enumerate(days) for path in paths[day]}
-        self._weights = np.ones(len(days) + 1)
+        self._weights, self._legitimate_shares = np.ones((2, len(days) + 1))
         self._expected_rates, self._lost_counts = np.zeros((2, len(days) + 1))
         self._moved_keys, self._moved_indexes, self._max_key = self._match_chargebacks()
-        self._has_feed = False
+        self._has_feed = self.has_delay = False
         if not days:
             return
         file_counts, volumes = np.array([counts[day] for day in days], float).T
@@ -102,7 +103,11 @@ class LabelledDays:
             len(self._moved_keys) > 0 and not has_stopped,
             max(MIN_EXPECTED_FRAUD_COUNT, MIN_SKETCHED_FRAUD_COUNT / self._max_key),
         )
+        self.has_delay = bool(model.maturities[0] < model.maturities[-1])
         self._weights[:-1] = model.weights
+        if self.has_delay:
+            shares = MAX_WEIGHT_RATIO * model.maturities / model.maturities[-1]
+            self._legitimate_shares[:-1] = shares.clip(max=1)
         if not has_only_cases:
             self._expected_rates[:-1] = model.expected_counts / volumes
             self._lost_counts[:-1] = model.lost_counts
@@ -119,6 +124,18 @@ class LabelledDays:
     def get_expected_rate(self, path: str) -> float:
         """Return the fraud rows per legitimate row of the file's day, or 0 if it has none."""
         return float(self._expected_rates[self._day_indexes[path]])
+
+    def get_legitimate_share(self, path: str) -> float:
+        """Return the share of the file's day for which its weighted fraud rows can stand."""
+        return float(self._legitimate_shares[self._day_indexes[path]])
+
+    def compute_fraud_weights(self, path: str, keys: Keys) -> Floats:
+        """`keys` are of the file's fraud rows. One beyond the sketches gets the file's mean."""
+        weights = np.full(len(keys), self._weights[self._sample_day_indexes(path)].mean())
+        if len(self._moved_keys):
+            is_known = keys <= self._max_key
+            weights[is_known] = self._weights[self._find_day_indexes(path, keys[is_known])]
+        return weights
 
     def _match_chargebacks(self) -> tuple[Keys, NDArray[np.intp], float]:
         """Return the sorted fraud keys that are legitimate in another file, and that file's day.

@@ -1,6 +1,6 @@
 """Encoded rows. Training code imports this module, so it must not import PyArrow."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import TYPE_CHECKING, NamedTuple
@@ -24,6 +24,23 @@ class MemberRows(NamedTuple):
     positive: NDArray[np.float32]  # [sample_size, input_width], C-contiguous.
     negative: NDArray[np.float32]
     row_counts: tuple[int, int]  # The (positive, negative) counts in the files, before sampling.
+    fraud_weights: NDArray[np.float32] | None = (
+        None  # Of `positive`. None if the labels are prompt.
+    )
+
+    def select_rows(
+        self,
+        class_index: int,
+        indexes: Sequence[int] | NDArray[np.intp],
+        row_count: int,
+        selected: NDArray[np.float32] | None = None,
+    ) -> "MemberRows":
+        """Keep one class's rows at `indexes`. `selected` has them, if they are copied already."""
+        selected = self[:2][class_index][indexes] if selected is None else selected
+        if class_index:
+            return self._replace(negative=selected, row_counts=(self.row_counts[0], row_count))
+        weights = None if self.fraud_weights is None else self.fraud_weights[indexes]
+        return MemberRows(selected, self.negative, (row_count, self.row_counts[1]), weights)
 
 
 @dataclass(frozen=True)
@@ -85,14 +102,11 @@ def remove_copies(rows: MemberRows, min_class_rows: int) -> MemberRows:
 
     A larger class keeps its copies: in a table of few columns, their frequencies are the signal.
     """
-    samples, row_counts = [rows.positive, rows.negative], list(rows.row_counts)
-    for class_index, sample in enumerate(samples):
+    for class_index, sample in enumerate(rows[:2]):
         indexes = list_distinct_rows(sample, min_class_rows)
         if len(indexes) < min(min_class_rows, len(sample)):
-            samples[class_index], row_counts[class_index] = sample[indexes], len(indexes)
-    return rows._replace(
-        positive=samples[0], negative=samples[1], row_counts=(row_counts[0], row_counts[1])
-    )
+            rows = rows.select_rows(class_index, indexes, len(indexes))
+    return rows
 
 
 def remove_repetitions(rows: MemberRows) -> MemberRows:
@@ -101,17 +115,16 @@ def remove_repetitions(rows: MemberRows) -> MemberRows:
     The class's distribution stays the same. If it has under `MIN_DIVISOR_ROW_COUNT` distinct rows,
     the divisor must also divide the other class's copy counts.
     """
-    samples, row_counts = [rows.positive, rows.negative], list(rows.row_counts)
-    hashes = [hash_row_blocks(compute_row_hashes, sample) for sample in samples]
+    hashes = [hash_row_blocks(compute_row_hashes, sample) for sample in rows[:2]]
     class_counts = [np.unique_counts(item).counts for item in hashes]
     for class_index, own_counts in enumerate(class_counts):
         is_large = len(own_counts) >= MIN_DIVISOR_ROW_COUNT
         counts = own_counts if is_large else np.concatenate(class_counts)
         if len(counts) >= MIN_DIVISOR_ROW_COUNT and (divisor := int(np.gcd.reduce(counts))) > 1:
             order = hashes[class_index].argsort(kind="stable").reshape(-1, divisor)
-            samples[class_index] = samples[class_index][np.sort(order[:, 0])]
-            row_counts[class_index] //= divisor
-    return MemberRows(samples[0], samples[1], (row_counts[0], row_counts[1]))
+            row_count = rows.row_counts[class_index] // divisor
+            rows = rows.select_rows(class_index, np.sort(order[:, 0]), row_count)
+    return rows
 
 
 def compute_row_hashes(rows: NDArray[np.float32]) -> NDArray[np.uint64]:

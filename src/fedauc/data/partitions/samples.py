@@ -216,6 +216,7 @@ class JobSample(NamedTuple):
     row_counts: RowCounts  # Of the distinct rows in the files.
     # A row that their samples lack may belong to `rows`, or a key that they lack to `row_counts`.
     short_partitions: list[Partition]
+    fraud_weights: NDArray[np.float32] | None = None  # Of `rows[0]`.
 
 
 def create_request(
@@ -360,6 +361,8 @@ def encode_sample(sample: JobSample, spec: FeatureSpec, seed: int | None) -> Mem
         generator.shuffle(targets[boundary:])
     keys = np.empty(len(rows))
     keys[targets] = _concatenate_priorities(sample.partitions)[rows] % 1
+    weights = sample.fraud_weights
+    weights = None if weights is None else weights[targets[:boundary].argsort()]
     targets = targets[order := rows.argsort(kind="stable")]
     encoder, features = Encoder(spec), np.empty((len(rows), spec.input_width), np.float32)
 
@@ -377,7 +380,7 @@ def encode_sample(sample: JobSample, spec: FeatureSpec, seed: int | None) -> Mem
     with create_array_executor(COLUMN_THREAD_COUNT) as executor:
         for _, future in submit_ahead(executor, encode_batch, list_tasks(), COLUMN_THREAD_COUNT):
             future.result()
-    member_rows = MemberRows(features[:boundary], features[boundary:], sample.row_counts)
+    member_rows = MemberRows(features[:boundary], features[boundary:], sample.row_counts, weights)
     id_hashes = convert_to_hashes(keys) if spec.id_column else None
     return remove_report_rows(member_rows, spec, id_hashes)
 

@@ -50,12 +50,12 @@ def remove_report_rows(
     """
     if (report_filter := spec.report_filter) is None:
         return rows
-    samples, counts = [rows.positive, rows.negative], list(rows.row_counts)
-    for index, sample in enumerate(samples[: 1 + report_filter.has_both_classes]):
+    fraud_size = len(rows.positive)
+    for index, sample in enumerate(rows[:2][: 1 + report_filter.has_both_classes]):
         if id_hashes is None:
             hashes = hash_row_blocks(partial(hash_inputs, spec=spec), sample)
         else:
-            hashes = np.split(id_hashes, [len(rows.positive)])[index]
+            hashes = np.split(id_hashes, [fraud_size])[index]
         is_removed = report_filter.match_hashes(hashes) & (hashes != 0)
         # Many equal rows are no copies of a unique report row, and a false match would lose all.
         _, indexes, copy_counts = np.unique(
@@ -63,11 +63,10 @@ def remove_report_rows(
         )
         is_removed[is_removed] = copy_counts[indexes] <= MAX_COPY_COUNT
         if is_removed.any():
-            samples[index] = _compact_rows(sample, np.flatnonzero(~is_removed))
-            counts[index] = counts[index] * len(samples[index]) // len(sample)
-    return rows._replace(
-        positive=samples[0], negative=samples[1], row_counts=(counts[0], counts[1])
-    )
+            kept = np.flatnonzero(~is_removed)
+            count = rows.row_counts[index] * len(kept) // len(sample)
+            rows = rows.select_rows(index, kept, count, _compact_rows(sample, kept))
+    return rows
 
 
 def _compact_rows(rows: NDArray[np.float32], indexes: NDArray[np.intp]) -> NDArray[np.float32]:

@@ -7,7 +7,7 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
-PAYLOAD_HEADER = struct.Struct("<I2I2H2HII32s")
+PAYLOAD_HEADER = struct.Struct("<I2I2H2HH2xI32s")
 PAYLOAD_FORMAT_VERSIONS = 4, 5
 MIN_GROUP_ROWS = 32
 HISTOGRAM_BYTES = 1026

@@ -74,7 +74,7 @@ class Masker:
         )
 
     def _encode_header(self, update: LocalUpdate, route: Route, key: bytes) -> bytes:
-        key_fields = KEY_FIELDS.pack(route, self._key_tags[route], key)
+        key_fields = KEY_FIELDS.pack(route, update.weight_ratio, self._key_tags[route], key)
         format_version = ROTATION_FORMAT_VERSION if update.follows_rotation else FORMAT_VERSION
         return update.encode_header(format_version) + key_fields
 
@@ -163,7 +163,7 @@ def _admit_masked_header(payload: bytes) -> tuple[list[int], tuple[int, int], in
     _, batch_sizes, score_counts = admit_header(payload, format_version, follows_rotation)
     if len(payload) < HEADER_DTYPE.itemsize:
         raise MalformedUpdateError(f"the payload's {len(payload)} bytes do not hold a key")
-    route, key_tag, key = KEY_FIELDS.unpack_from(payload, HEADER.size)
+    route, _, key_tag, key = KEY_FIELDS.unpack_from(payload, HEADER.size)
     if route >= len(Route):
         raise MalformedUpdateError(f"the payload's route is {route}, not 0 or 1")
     return get_term_kinds(batch_sizes), score_counts, route, key_tag, key

@@ -32,6 +32,7 @@ class LocalUpdate:
     score_codes: tuple[NDArray[np.int16], NDArray[np.int16]]  # See `quantize_scores`.
     # The member obeys the broadcast's `Rotation`, so a class with rows may have no batch.
     follows_rotation: bool = field(default=False, kw_only=True)
+    weight_ratio: int = field(default=1, kw_only=True)  # See `request_weight_ratio`.
 
     def encode_header(self, format_version: int) -> bytes:
         score_counts = map(len, self.score_codes)

@@ -54,15 +54,18 @@ def select_batch_indexes(
     round_index: int,
     secret_generator: np.random.Generator | None,
     max_size: int = MAX_BATCH_ROWS,
+    priorities: FloatArray | None = None,
 ) -> Indexes:
     """Return indexes into `rows`, which is one class of one member's sample in random order.
 
-    Without `secret_generator`, the batch is the round's window of `rows`. It exceeds `max_size`
-    only to reach `min_class_rows` distinct rows.
+    Without `secret_generator`, the batch is the round's window of `rows`. With `priorities`, it has
+    the lowest ones. It exceeds `max_size` only to reach `min_class_rows` distinct rows.
     """
     size = max(min(max(size, MIN_GROUP_ROWS), max_size), min_class_rows)
     order = None
-    if secret_generator and min(size, MAX_BATCH_ROWS) < len(rows):
+    if priorities is not None:
+        order, round_index = priorities.argsort(), 0
+    elif secret_generator and min(size, MAX_BATCH_ROWS) < len(rows):
         order = secret_generator.permutation(len(rows))
     while True:
         indexes = select_window(len(rows), min(size, MAX_BATCH_ROWS), round_index)

@@ -12,6 +12,7 @@ from fedauc.algorithms.noise import LossBatch
 from fedauc.algorithms.objectives import has_tail_loss
 from fedauc.algorithms.scores import interpolate_table, quantize_scores
 from fedauc.training.contract.broadcast import Broadcast
+from fedauc.training.contract.fraud_weights import request_weight_ratio
 from fedauc.training.contract.imputation import impute_rows
 from fedauc.training.contract.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, LocalUpdate
 from fedauc.training.contract.rotation import compute_member_factors
@@ -42,6 +43,8 @@ class NetworkMember:
         self._plan, self._model, self._min_class_rows = data.plan, data.model, data.min_class_rows
         self._hard_negatives = HardNegativeSampler(data.rows.negative)
         self._class_rows, self._row_counts = data.rows[:2], data.rows.row_counts
+        self._fraud_weights = data.rows.fraud_weights
+        self._weight_ratio = request_weight_ratio(self._fraud_weights)
 
     def compute_update(
         self, broadcast: Broadcast, increments: list[memoryview], generator: np.random.Generator
@@ -72,7 +75,12 @@ class NetworkMember:
         if broadcast.sum_noise:
             broadcast.sum_noise.add_noise(gradients, self._row_counts, generator)
         fields = (batch_sizes[0], batch_sizes[1]), gradients, (codes[0], codes[1])
-        return LocalUpdate(self._row_counts, *fields, follows_rotation=bool(broadcast.rotation))
+        return LocalUpdate(
+            self._row_counts,
+            *fields,
+            follows_rotation=bool(broadcast.rotation),
+            weight_ratio=self._weight_ratio,
+        )
 
     def _select_class_batch(
         self,
@@ -92,6 +100,10 @@ class NetworkMember:
         max_size = MAX_BATCH_ROWS
         if broadcast.batch_limits[class_index]:
             max_size = (plan.row_ceilings or broadcast.batch_limits)[class_index]
+        priorities = None
+        if class_index == 0 and self._fraud_weights is not None:
+            # A row's chance is then about proportional to its weight, up to 1 (Ohlsson, 1998).
+            priorities = generator.random(len(rows), np.float32) / self._fraud_weights
         # Known windows would help a fit to small sums.
         indexes = select_batch_indexes(
             rows,
@@ -100,6 +112,7 @@ class NetworkMember:
             broadcast.round_index // weight_factor,
             generator if is_clipped else None,
             max_size,
+            priorities,
         )
         size, row_weights = len(indexes), None
         if class_index == 1 and has_tail_loss(plan.settings.objective, broadcast.tables):
