@@ -32,7 +32,7 @@ def measure_auc(seed, has_lookup_weights):
     scores = np.zeros((2, ROW_COUNT), np.float32)
     options = {"step_row_count": STEP_ROW_COUNT, "has_lookup_weights": has_lookup_weights}
     *_, last = islice(run_boosting(features, class_rows, scores, **options), 15)
-    ensemble = finish_ensemble(last.ensemble, None, None)
+    ensemble = finish_ensemble(last.ensemble)
     return compute_metrics(*map(ensemble.compute_scores, test_rows, scores)).auc
 
 

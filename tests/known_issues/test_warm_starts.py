@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedauc.training.leader.validation import Validator, ValidatorState
+from fedauc.training.leader.validation import Validator
 from tests.training.holder_jobs import train_weights
 from tests.training.rare_pattern import compute_pattern_recall, create_consortia
 from tests.training.score_lookup import ROW_COUNT, ScoreLookup
@@ -24,10 +24,11 @@ def test_selection_limits_the_total_loss_of_ten_warm_starts():
     weights = np.float32([*[ROW_COUNT / 2] * ROW_COUNT, *range(ROW_COUNT)])
     rows, aucs = np.split(np.arange(2 * ROW_COUNT), 2), []
     for job_index in range(11):
-        validator = Validator(ScoreLookup(), rows, weights, ValidatorState())
+        validator = Validator(ScoreLookup(), rows, weights, None)
         aucs.append(validator.get_auc())
         stepped = weights - np.float32(10) * (np.arange(len(weights)) == job_index)
-        validator.validate_step(1, stepped, prefers_newest=False)
+        if validator.validate_step(stepped):
+            validator.select_version(1)
         weights = np.frombuffer(validator.get_selected_weights(), np.float32)
     assert aucs[-1] > aucs[0] - 0.002
 
@@ -37,12 +38,12 @@ def test_slow_decline_with_few_validation_rows_selects_the_parent():
     """In each of four steps, three fraud rows lose ranks and two gain as many."""
     weights = np.float32([*[ROW_COUNT / 2] * ROW_COUNT, *range(ROW_COUNT)])
     rows = np.split(np.arange(2 * ROW_COUNT), 2)
-    state = ValidatorState(fallback_weights=weights.tobytes())
-    validator = Validator(ScoreLookup(), rows, weights, state)
+    validator = Validator(ScoreLookup(), rows, weights, None)
     parent_auc = validator.get_auc()
     for version in range(1, 5):
         weights = weights.copy()
         weights[5 * version : 5 * version + 5] += [-20, -20, -20, 20, 20]
-        validator.validate_step(version, weights, prefers_newest=False)
+        if validator.validate_step(weights):
+            validator.select_version(version)
     selected = np.frombuffer(validator.get_selected_weights(), np.float32)
-    assert Validator(ScoreLookup(), rows, selected, ValidatorState()).get_auc() > parent_auc - 0.002
+    assert Validator(ScoreLookup(), rows, selected, None).get_auc() > parent_auc - 0.002

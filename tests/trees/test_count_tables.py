@@ -81,7 +81,7 @@ def test_large_job_sends_a_third_of_its_codes_and_receives_small_columns(risky_r
 
 
 def test_rules_learn_merchants_that_share_cells(risky_rounds):
-    ensemble = finish_ensemble(risky_rounds[-1].ensemble, None, None)
+    ensemble = finish_ensemble(risky_rounds[-1].ensemble)
     test_rows = draw_classes(1, risky_share=0.3)
     scores = map(ensemble.compute_scores, test_rows, list_zero_scores(test_rows))
     assert compute_metrics(*scores).auc > 0.643  # The best possible is 0.65.

@@ -26,7 +26,7 @@ def rounds():
 
 def test_boosting_finds_the_conjunctions(rounds):
     assert measure_auc(rounds[0].ensemble) < 0.75
-    assert measure_auc(finish_ensemble(rounds[-1].ensemble, *draw_classes(seed=1))) > 0.93
+    assert measure_auc(finish_ensemble(rounds[-1].ensemble)) > 0.93
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -44,7 +44,7 @@ def list_fold_columns(rounds):
 def test_rules_learn_merchants_that_the_step_rows_lack():
     risky_merchants = np.arange(0, MERCHANT_COUNT, 10)
     ensemble = run_rounds(draw_classes(0, risky_merchants), 15)[-1].ensemble
-    ensemble, test_rows = finish_ensemble(ensemble, None, None), draw_classes(1, risky_merchants)
+    ensemble, test_rows = finish_ensemble(ensemble), draw_classes(1, risky_merchants)
     scores = map(ensemble.compute_scores, test_rows, list_zero_scores(test_rows))
     assert compute_metrics(*scores).auc > 0.71  # The best possible is 0.725.
     assert not any(getattr(column, "fold_bins", b"") for column in ensemble.columns)
@@ -82,7 +82,7 @@ def test_partly_general_fraud_rate_is_used_and_weakened_for_training(general_sha
     )
     rounds = run_rounds(class_rows, 15, has_lookup_weights=False)
     ensemble, test_rows = (
-        finish_ensemble(rounds[-1].ensemble, None, None),
+        finish_ensemble(rounds[-1].ensemble),
         draw_classes(4, np.arange(200)),
     )
     scores = list(map(ensemble.compute_scores, test_rows, list_zero_scores(test_rows)))

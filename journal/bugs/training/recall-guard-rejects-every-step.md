@@ -18,7 +18,7 @@ The network's AUC on fresh rows was .718 and .720, against .746 to .761 on the o
 - **The first fix is still a gain.** In one process, five noise seeds of that draw selected a version with a held-out AUC of .664 to .743, and three of them locked up. Without the limit of three, all five did, at .649 to .650.
 - **Its cost occurs in plain use.** In two of three runs of another draw, version 5 had a recall of 0 at 1% false positives on fresh rows, after .097. No job ended with such a version.
 - **Not tried.** Accepting a step at the highest damping. Hostile members could then move the weights in every round, so it needs the attacks' measurements again.
-- **Tests.** [Expected failures](../../../tests/known_issues/test_tied_cells.py).
+- **Tests.** [Tied cells](../../../tests/training/quality/test_tied_cells.py). The [recall guard was later deleted](../../decisions/one-stopping-rule.md), which ended these rejections.
 
 ### Four attempts, none adopted
 

@@ -9,7 +9,7 @@ from fedauc.masking.plan import SumPlan
 from fedauc.protocol.member_messages import compute_payload_digest
 from fedauc.rounds.state.records import RoundRepeated
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.leader.schedule import MAX_REPEATED_ROUND_COUNT, Phase, Schedule, ScheduleState
+from fedauc.training.leader.schedule import MAX_REPEATED_ROUND_COUNT, create_network_schedule
 from tests.rounds.harness import ManualMember, System
 from tests.rounds.job_steps import set_ceilings
 from tests.rounds.masked_rounds import run_for
@@ -19,13 +19,12 @@ from tests.rounds.masked_rounds import run_for
 
 def list_step_phases(round_count, deferred_round_count):
     """Return the phase of each step of a job whose first rounds are deferred."""
-    schedule = Schedule(TrainingSettings(rounds=round_count), ScheduleState(Phase.DESCENT))
-    phases, round_index, is_final = [], 0, False
+    schedule = create_network_schedule(TrainingSettings(rounds=round_count), 0, 0, False)
+    phases, is_final = [], False
     assert all(schedule.repeat_round() for _ in range(deferred_round_count))
     while not is_final:
-        phases.append(schedule.get_phase(round_index))
-        is_final = schedule.record_round(round_index, None)
-        round_index += 1
+        phases.append(schedule.get_phase())
+        is_final = schedule.record_round(None, 0)
     return phases
 
 

@@ -12,7 +12,6 @@ SETTINGS, FIRST_RULE_INDEX = create_settings(rounds=16, boosting_rounds=12), 7
 @pytest.fixture(autouse=True)
 def _lower_job_sizes(monkeypatch):
     monkeypatch.setattr("fedauc.trees.growth_rates.FRAUD_ROW_COUNTS", (1, 2))
-    monkeypatch.setattr("fedauc.training.leader.trainer.compute_cost_ratio", lambda *_: 4.0)
 
 
 def list_rule_counts(**options):
@@ -31,6 +30,7 @@ def test_job_with_an_absent_member_starts_from_the_root():
     assert rule_counts[:2] == [0, 0]
 
 
-def test_job_whose_prompt_rounds_lacked_rows_starts_from_the_root(monkeypatch):
-    monkeypatch.setattr("fedauc.training.leader.trainer.compute_cost_ratio", lambda *_: 1.0)
-    assert list_rule_counts(slow_members={3})[FIRST_RULE_INDEX] == 0
+def test_job_whose_prompt_rounds_lacked_rows_starts_from_the_root():
+    settings = create_settings(rounds=18, boosting_rounds=12)  # Only four network rounds wait.
+    results = list(run_rounds(create_rule_consortium(), settings, slow_members={3}))
+    assert results[FIRST_RULE_INDEX + 2].snapshot.rule_count == 0

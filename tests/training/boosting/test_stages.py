@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.training.boosting import schedule
+from fedauc.training.boosting.schedule import WINDOW_SIZE, create_schedule
 from fedauc.training.boosting.stages import divide_rounds, find_skip_reason
 from fedauc.training.contract.interface import TrainingError
 from fedauc.training.contract.settings import AUTOMATIC_BOOSTING_ROUND_LIMIT, TrainingSettings
@@ -68,54 +68,28 @@ def test_impossible_boosting_rounds_are_refused():
         divide_rounds(TrainingSettings(rounds=5, boosting_rounds=5), True)
 
 
-def list_waiting_flags(min_count, limit, gaining_count, has_slow_members=False, has_sum=True):
+def list_waiting_flags(min_count, limit, gaining_count, slow_share=0.0):
     """Return whether each round of a stage is a waiting round."""
-    state, flags, is_final = schedule.create_schedule(min_count, limit), [False], False
+    schedule, flags, is_final = create_schedule(min_count, limit), [], False
     while not is_final:
-        flags.append(state.is_waiting_round())
-        has_same_members = not has_slow_members or flags[-1] == flags[-2]
-        is_final = state.record_round(has_sum, has_same_members, len(flags) <= gaining_count)
-    return flags[1:]
+        flags.append(schedule.is_waiting_round())
+        total_gain = min(len(flags), gaining_count)
+        is_final = schedule.record_round(total_gain, slow_share * (not flags[-1]))
+    return flags
 
 
-def test_stage_waits_briefly_unless_members_are_slow():
-    assert list_waiting_flags(0, 300, 20) == [False] * 20 + [True] * 2
-    assert list_waiting_flags(0, 300, 20, has_slow_members=True) == [False] * 20 + [True] * 12
+@pytest.mark.parametrize(("slow_share", "waiting_count"), [(0, 0), (0.01, 2), (0.1, 12)])
+def test_stage_waits_only_if_members_are_slow(slow_share, waiting_count):
+    prompt_count = 20 + 2 * WINDOW_SIZE - 1
+    expected = [False] * prompt_count + [True] * waiting_count
+    assert list_waiting_flags(0, 300, 20, slow_share) == expected
 
 
-@pytest.mark.parametrize(
-    ("compute_auc", "expected_count"),
-    [
-        (lambda index: 0.9, 15),
-        (lambda index: 0.9 - 0.0001 * index, 15),
-        (lambda index: 0.9 + 0.001 * min(index, 20), 56),
-        (lambda index: 0.95 - 0.05 / (index + 5), 300),
-    ],
-)
-def test_stage_ends_at_the_plateau_of_its_validation_auc(compute_auc, expected_count):
-    state = schedule.create_schedule(0, 300)
-    while not state.record_round(True, True, True):
-        state.aucs.append(compute_auc(state.round_index))
-    assert state.round_index == expected_count
-
-
-def test_members_that_miss_the_first_waiting_round_still_extend_the_stage():
-    state = schedule.create_schedule(0, 300)
-    while not state.record_round(True, state.round_index != 21, state.round_index < 19):
-        pass
-    assert (state.first_waiting_index, state.round_index) == (20, 32)
-
-
-def test_stage_without_sums_ends():
-    flags = list_waiting_flags(0, 300, 300, has_sum=False)
-    assert len(flags) == schedule.MAX_EMPTY_ROUND_COUNT + schedule.MIN_WAITING_ROUND_COUNT
-
-
-def test_every_stage_keeps_its_limits_and_ends_with_its_waiting_rounds():
+def test_every_stage_with_slow_members_keeps_its_limits_and_ends_with_waiting_rounds():
     random = Random(0)
     for _ in range(2000):
         limit = random.randint(1, 80)
         min_count = random.choice([0, limit, random.randint(0, limit)])
-        flags = list_waiting_flags(min_count, limit, random.randint(1, 90), random.random() < 0.5)
+        flags = list_waiting_flags(min_count, limit, random.randint(1, 90), random.random() / 10)
         assert min_count <= len(flags) <= limit
-        assert flags == sorted(flags) and all(flags[-schedule.MIN_WAITING_ROUND_COUNT :])
+        assert flags == sorted(flags) and all(flags[-2:])

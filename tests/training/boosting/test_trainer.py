@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from fedauc.screening.settings import ScreeningSettings
-from fedauc.training.boosting.trainer import BoostingTrainer
+from fedauc.training.boosting.protection import BoostingPlanner
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.leader.planner import MAX_SUM_NORM_RATIO
@@ -57,7 +57,7 @@ def test_rules_raise_the_auc_in_exactly_the_given_rounds(results):
     assert not any(result.snapshot.findings for result in results[NETWORK_ROUND_COUNT:])
 
 
-def test_job_keeps_the_network_alone_if_the_rules_lose_recall(consortium, results, monkeypatch):
+def test_job_keeps_the_network_alone_if_the_final_rules_lose_auc(consortium, results, monkeypatch):
     def reverse_ensemble(ensemble, *_):
         return Ensemble(0.0, ensemble.columns, ensemble.nodes, -ensemble.values)
 
@@ -164,7 +164,7 @@ def test_stage_below_the_network_ends_although_its_sums_report_a_gain(consortium
         growth = apply_sums(*arguments)
         rules = growth.increment
         reversed_rules = Ensemble(rules.network_weight, rules.columns, rules.nodes, -rules.values)
-        return growth._replace(increment=reversed_rules, is_finished=False, has_measured_gain=True)
+        return growth._replace(increment=reversed_rules)
 
     monkeypatch.setattr("fedauc.training.boosting.trainer.apply_sums", apply_harmful_sums)
     results = run_rounds(consortium, create_settings(), evaluation_interval=1000)
@@ -172,27 +172,29 @@ def test_stage_below_the_network_ends_although_its_sums_report_a_gain(consortium
     assert len(list(islice(boosting_results, 30))) < 30
 
 
-def test_validation_loss_within_sampling_error_does_not_end_a_gaining_stage(
+def test_stage_continues_while_the_sums_gain_and_the_validation_auc_does_not(
     consortium, monkeypatch
 ):
-    """Each version has the network's scores, but a recorded AUC that is 0.005 lower."""
-
     def omit_rules(*arguments):
         growth = apply_sums(*arguments)
         rules = dataclasses.replace(
             growth.increment, network_weight=0.0, values=0 * growth.increment.values
         )
-        return growth._replace(increment=rules, is_finished=False, has_measured_gain=True)
+        return growth._replace(increment=rules)
 
-    def lower_auc(trainer, step):
-        validation = create_validation(trainer, step)
-        return replace(validation, auc=validation.auc - 0.005)
-
-    create_validation = BoostingTrainer._create_validation
     monkeypatch.setattr("fedauc.training.boosting.trainer.apply_sums", omit_rules)
-    monkeypatch.setattr(BoostingTrainer, "_create_validation", lower_auc)
     results = run_rounds(consortium, create_settings(), evaluation_interval=999)
     assert any(result.snapshot.increment_count > 30 for result in results)
+
+
+def test_stage_without_sums_ends(consortium, monkeypatch):
+    def close_sum(planner, *arguments):
+        return plan_sum(planner, *arguments[:-1], True)
+
+    plan_sum = BoostingPlanner.plan_sum
+    monkeypatch.setattr(BoostingPlanner, "plan_sum", close_sum)
+    results = run_rounds(consortium, create_settings(), evaluation_interval=999)
+    assert max(result.snapshot.increment_count for result in results) < 15
 
 
 def test_harmful_last_round_does_not_cost_the_earlier_rules(consortium, results, monkeypatch):

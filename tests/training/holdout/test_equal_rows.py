@@ -25,7 +25,7 @@ from fedauc.training.holdout.evaluator import (
     compute_holdout_metrics,
 )
 from fedauc.training.holdout.parts import encode_table
-from fedauc.training.leader.validation import Validator, ValidatorState
+from fedauc.training.leader.validation import Validator
 from tests.data.support import write_parquet
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*torch.jit.script")
@@ -164,7 +164,7 @@ def test_recorded_metrics_are_those_of_the_predicted_scores(scored_table):
 def test_validation_has_the_auc_of_the_predicted_scores(scored_table):
     holdout, model, network, scores = scored_table
     rows = holdout.features[holdout.labels], holdout.features[~holdout.labels]
-    validator = Validator(network, rows, model.get_weights(), ValidatorState())
+    validator = Validator(network, rows, model.get_weights(), None)
     assert validator.get_auc() == pytest.approx(roc_auc_score(holdout.labels, scores), abs=1e-6)
 
 

@@ -12,7 +12,7 @@ from fedauc.algorithms.metrics import compute_metrics
 from fedauc.algorithms.model import ModelSettings
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.training.contract.broadcast import decode_broadcast
-from fedauc.training.leader.schedule import Phase
+from fedauc.training.leader.stopping import Phase
 from fedauc.training.leader.trainer import decode_trainer_state
 from fedauc.training.leader.validation import Validator
 from testing.in_process import Consortium, run_rounds
@@ -64,8 +64,6 @@ def test_job_publishes_the_pattern_of_a_slow_member_after_few_waiting_rounds(
 ):
     results = list(run_rounds(consortium, SETTINGS, slow_members=[HOLDER_INDEX]))
     versions = [result.version for result in results if HOLDER_INDEX in result.member_indexes]
-    states = [decode_trainer_state(results[index].snapshot.state) for index in (0, -1)]
-    assert [state.learner.schedule.has_missing_members for state in states] == [True, False]
     assert len(versions) <= 6 and results[-1].snapshot.validation.selected_version in versions
     assert compute_learned_share(results[-1].snapshot.weights, parent_weights) > 0.9
 
@@ -147,8 +145,8 @@ def test_warm_start_removes_a_shift_of_its_parents_scores(consortium, parent_wei
 
 def test_job_without_validation_rows_has_the_shortest_phases(consortium, parent_weights):
     settings = msgspec.structs.replace(SETTINGS, reference_fraction=0)
-    assert len(list(run_rounds(consortium, settings))) == 20 + 4 + 2
-    assert len(list(run_rounds(consortium, settings, initial_weights=parent_weights))) == 8 + 2
+    assert len(list(run_rounds(consortium, settings))) == 20 + 6
+    assert len(list(run_rounds(consortium, settings, initial_weights=parent_weights))) == 10
 
 
 def test_warm_start_from_a_poor_parent_reaches_a_cold_starts_auc(other_members):
@@ -169,7 +167,7 @@ def test_only_an_early_gain_makes_a_warm_start_descend(
     job = Job(consortium, SETTINGS, weights=parent_weights)
     snapshots = [job.run_round() for _ in range(round_index + 1)]
     state = decode_trainer_state(snapshots[-1].state).learner
-    assert (state.schedule.phase, state.anchor) == (expected_phase, None)
+    assert (state.schedule.get_phase(), state.anchor) == (expected_phase, None)
 
 
 def test_job_keeps_its_recorded_hyperparameters_and_anchor_after_a_failover(

@@ -125,7 +125,7 @@ def test_skipped_members_are_neither_slow_nor_missing(results):
     assert len(results[1].snapshot.skipped_members) == len(SMALL_MEMBERS) * 2 // 3
     for result in results[: NETWORK_ROUND_COUNT - 1]:
         state = decode_trainer_state(result.snapshot.state).learner
-        assert not state.slow_members and not state.schedule.has_missing_members
+        assert not any(state.schedule.absent_shares)
 
 
 def test_failover_in_every_round_changes_nothing(results):

@@ -7,7 +7,6 @@ from tests.training import table_jobs
 from tests.training.frequent_row_fit import FREQUENT_ROW, estimate_frequent_row
 from tests.training.table_jobs import (
     MAX_AUC_LOSS,
-    draw_grid_cell_rows,
     draw_price_rows,
     draw_rows,
     measure_clipping_loss,
@@ -31,18 +30,15 @@ def test_clipping_costs_little_auc_with_frequent_rows_at_adjacent_prices(tmp_pat
     assert measure_clipping_loss(tmp_path, draw_adjacent_rows) < MAX_AUC_LOSS
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_clipping_costs_little_auc_with_frequent_rows_in_one_grid_cell(tmp_path, seed):
-    """The reference lacks the frequent fraud row, so an undamped descent oscillates."""
-    assert measure_clipping_loss(tmp_path, draw_grid_cell_rows, seed) < MAX_AUC_LOSS
+def test_clipping_keeps_four_fifths_of_the_gain_with_250_fixed_prices(tmp_path, monkeypatch):
+    """A stage that rejected steps for their recall ended at 0.70, with and without clipping."""
+    monkeypatch.setattr(table_jobs, "PRICE_COUNT", 250)
+    expected, actual = table_jobs.measure_network_aucs(tmp_path, draw_price_rows)
+    assert actual > 0.73 and actual - 0.5 > 0.8 * (expected - 0.5)
 
 
-@pytest.mark.parametrize("price_count", [40, 250])
-def test_clipping_keeps_four_fifths_of_the_gain_with_fixed_prices(
-    tmp_path, monkeypatch, price_count
-):
+def test_clipping_keeps_four_fifths_of_the_gain_with_fixed_prices(tmp_path):
     """Copies that shared one norm limit kept under three quarters."""
-    monkeypatch.setattr(table_jobs, "PRICE_COUNT", price_count)
     expected, actual = table_jobs.measure_network_aucs(tmp_path, draw_price_rows)
     assert actual - 0.5 > 0.8 * (expected - 0.5)
     # Another seed can exceed this limit. See tests/known_issues/test_noise_with_rules.py.

@@ -15,13 +15,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.algorithms.gauss_newton import DEFAULT_LEARNING_RATE, RAMP_STEP_COUNT, GaussNewton
+from fedauc.algorithms.gauss_newton import DEFAULT_LEARNING_RATE, GaussNewton
 from fedauc.algorithms.hyperparameters import Hyperparameters
 from fedauc.algorithms.model import FloatArray, Model
 from fedauc.algorithms.noise import Noise, compute_correlations
 from fedauc.algorithms.objectives import PAIR_OBJECTIVES, compute_class_scales, compute_loss_ratio
 from fedauc.algorithms.optimizer import Gradient, Optimizer, OptimizerState
-from fedauc.algorithms.pool import Segment
 from fedauc.algorithms.regularization import compute_noise_deviations
 from fedauc.algorithms.score_shift import remove_shift
 from fedauc.algorithms.scores import compute_pair_error
@@ -29,26 +28,23 @@ from fedauc.masking.plan import REQUIRED_ROW_COUNT, REQUIRED_ROW_SHARE
 from fedauc.training.contract.interface import TrainingError, TrainingPlan, Validation
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.leader.anchor import compute_anchor_gradient, encode_anchor
+from fedauc.training.leader.overfitting import (
+    BASELINE_ROUND_INDEX,
+    OverfittingState,
+    compute_step_auc,
+)
 from fedauc.training.leader.planner import ClassGradients
 from fedauc.training.leader.problem import RoundProblem
 from fedauc.training.leader.reference import CoordinatorRows
-from fedauc.training.leader.schedule import MIN_PHASE_ROUND_COUNT, Phase, Schedule, ScheduleState
+from fedauc.training.leader.schedule import (
+    MIN_PHASE_ROUND_COUNT,
+    NetworkSchedule,
+    create_network_schedule,
+)
 from fedauc.training.leader.score_tables import HistogramLimit, ScoreTables
-from fedauc.training.leader.slow_members import add_slow_members, is_fit_improving
-from fedauc.training.leader.sum_planner import NEGLIGIBLE_SHARE
+from fedauc.training.leader.stopping import Phase
 from fedauc.training.leader.synthetic_anchor import SyntheticAnchor, has_absent_holders
 from fedauc.training.leader.validation import Validator, ValidatorState
-
-# The row count alone does not show how much regularization a table needs. So the L1 penalty grows
-# in each round that overfits, relative to the last round that cannot have overfitted yet.
-# See journal/decisions/overfitting.md.
-L1_GROWTH_FACTOR, MAX_L1_FACTOR, BASELINE_ROUND_INDEX = 1.15, 2.0, 2
-# The reference has no curvature of a pattern that it lacks, so a descent can oscillate. After this
-# many consecutive rounds below the peak, that part of the damping rises. Earlier, it would slow
-# the pattern's learning. See journal/bugs/training/grid-cell-loss-depends-on-the-seed.md.
-OSCILLATING_ROUND_COUNT, OSCILLATING_UNCOVERED_FACTOR = 2, 4.0
-# Refinement mostly raises the recall, so its plateau counts 0.01 of that as 0.002 of the AUC.
-PLATEAU_RECALL_WEIGHT = 0.2
 
 StepSolver = Callable[[Gradient], OptimizerState]
 
@@ -59,18 +55,15 @@ class LearnerState(msgspec.Struct):
     hyperparameters: Hyperparameters
     iterate: bytes
     optimizer_memory: bytes
-    schedule: ScheduleState
+    schedule: NetworkSchedule
     anchor: bytes | None  # See `encode_anchor`. None without an anchor.
     score_tables: bytes = b""  # Includes the dual variables.
-    validator: ValidatorState = msgspec.field(default_factory=ValidatorState)
+    validator: ValidatorState | None = None
     empty_round_count: int = 0  # The rounds that took no step, apart from the deferred ones.
-    slow_members: list[int] = []
-    deferred_round_count: int = 0  # The rounds that took no step because a sum lacked noise.
+    needs_slow_members: bool = False  # The other members have too few rows for a sum.
     synthetic_anchor: bytes | None = None
     has_absent_holders: bool = False  # In the last round of a job with an anchor.
-    l1_factor: float = 1.0
-    has_rejected_step: bool = False
-    fallen_round_count: int = 0  # It stays at `OSCILLATING_ROUND_COUNT`.
+    overfitting: OverfittingState = msgspec.field(default_factory=OverfittingState)
 
 
 class Step(NamedTuple):
@@ -99,19 +92,16 @@ def create_learner_state(
     hyperparameters: Hyperparameters,
     weights: FloatArray,
     is_warm_start: bool,
+    min_descent_round_count: int,
 ) -> LearnerState:
     """Return the state of a job that starts from `weights`."""
     optimizer = create_optimizer(settings, model, hyperparameters)
     iterate, _, memory = optimizer.create_state(weights, is_warm_start)
-    schedule, anchor = ScheduleState(Phase.DESCENT, hyperparameters.warmup_round_count), None
-    validator = ValidatorState()
-    if is_warm_start:
-        validator.fallback_weights = weights.tobytes()
-        # The validation rows can lack a new pattern, so their plateau comes before it is learned.
-        schedule, anchor = ScheduleState(Phase.REFINEMENT, MIN_PHASE_ROUND_COUNT), b""
-    return LearnerState(
-        hyperparameters, iterate.tobytes(), memory, schedule, anchor, b"", validator
+    schedule = create_network_schedule(
+        settings, min_descent_round_count, hyperparameters.min_refinement_round_count, is_warm_start
     )
+    anchor = b"" if is_warm_start else None
+    return LearnerState(hyperparameters, iterate.tobytes(), memory, schedule, anchor)
 
 
 class Learner:
@@ -128,7 +118,6 @@ class Learner:
         self._start_version, self._hyperparameters = plan.start_version, state.hyperparameters
         self._correlations = compute_correlations(rows.probe)
         self._is_continuous = np.isin(np.arange(plan.input_width), plan.continuous_inputs)
-        self._member_count = sum(ceilings != (0, 0) for ceilings in plan.row_ceilings)
         self._lookup_inputs = [index for index, _ in plan.lookup_inputs]
 
         iterate, average = (np.frombuffer(data, np.float32) for data in (state.iterate, weights))
@@ -136,16 +125,14 @@ class Learner:
         self.optimizer_state = OptimizerState(iterate, average, state.optimizer_memory)
         self.tables = ScoreTables(self._settings, state.score_tables, pool)
         self._validator = rows.validation and Validator(
-            full_model, rows.validation, average, state.validator, rows.step
+            full_model, rows.validation, average, state.validator
         )
-        self.schedule = Schedule(self._settings, state.schedule, state.deferred_round_count)
+        self.schedule = state.schedule
         self._anchor = state.anchor
         if self._anchor == b"":
             self._anchor = encode_anchor(full_model, average, rows.unlabelled)
         self._empty_round_count = state.empty_round_count
-        self._has_rejected_step = state.has_rejected_step
-        self._fallen_round_count = state.fallen_round_count
-        self._slow_members, self._l1_factor = state.slow_members, state.l1_factor
+        self._needs_slow_members, self._overfitting = state.needs_slow_members, state.overfitting
         self._plan, self._has_absent_holders = plan, state.has_absent_holders
         self._synthetic_anchor = SyntheticAnchor(plan, rows, state.synthetic_anchor)
 
@@ -154,19 +141,19 @@ class Learner:
             self._hyperparameters,
             self.optimizer_state.iterate.tobytes(),
             self.optimizer_state.memory,
-            self.schedule.state,
+            self.schedule,
             self._anchor,
             self.tables.encode_state(),
-            self._validator.state if self._validator else ValidatorState(),
+            self._validator.state if self._validator else None,
             self._empty_round_count,
-            self._slow_members,
-            self.schedule.deferred_round_count,
+            self._needs_slow_members,
             self._synthetic_anchor.state,
             self._has_absent_holders,
-            self._l1_factor,
-            self._has_rejected_step,
-            self._fallen_round_count,
+            self._overfitting,
         )
+
+    def is_waiting_round(self) -> bool:
+        return self._needs_slow_members or self.schedule.is_waiting_round()
 
     def compute_noise(self, rare_row_count: float) -> Noise:
         """Return the noise under which the next round's gradients are computed."""
@@ -189,10 +176,9 @@ class Learner:
             if self._has_absent_holders:
                 anchor_gradient += self._synthetic_anchor.compute_gradient(problem)
         local = problem.local._replace(
-            is_refinement=self._is_refinement(problem.broadcast.round_index),
+            is_refinement=self.schedule.get_phase() is not Phase.DESCENT,
             anchor_gradient=anchor_gradient,
-            l1_factor=self._l1_factor,
-            uncovered_factor=OSCILLATING_UNCOVERED_FACTOR if self._is_oscillating() else 1.0,
+            l1_factor=self._overfitting.l1_factor,
             loss_ratio=compute_loss_ratio(
                 self._settings.objective,
                 self.tables.histograms.astype(np.float64),
@@ -225,85 +211,34 @@ class Learner:
             self._synthetic_anchor.select_rows(self._model, self.optimizer_state.average)
 
     def validate_step(
-        self,
-        round_index: int,
-        state: OptimizerState | None,
-        segment: Segment,
-        is_sweep: bool,
-        is_deferred: bool,
-        skipped_members: list[int],
+        self, state: OptimizerState | None, is_sweep: bool, is_deferred: bool, absent_share: float
     ) -> RoundOutcome:
         """Adopt `state` unless validation rejects it. It is None if the round took no step.
 
-        `segment` has the round's scores, and must not be in the pool yet. With `is_sweep`, earlier
-        versions lack the columns that were not tested yet, so the job must not publish them.
-        `is_deferred` means that a sum stayed closed for a cause that the next round removes.
-        `skipped_members` reported in this round or the previous one, but had no term that was due.
+        With `is_sweep`, earlier versions lack the columns that were not tested yet, so the job must
+        not publish them. `is_deferred` means that a sum stayed closed for a cause that the next
+        round removes. See `Schedule.record_round` for `absent_share`.
         """
-        validator, is_rejected = self._validator, False
-        previous = next(reversed(self.tables.pool.segments.values()), segment)
-        if self.schedule.is_waiting_round(round_index):
-            self._slow_members = add_slow_members(
-                self._slow_members, previous, segment, skipped_members
-            )
-        has_slow_members = bool(self._slow_members)
+        validator, schedule, is_rejected = self._validator, self.schedule, False
         if state:
-            version = self._start_version + round_index + 1
-            # Earlier versions lack the slow members' rows, or had too little regularization.
-            prefers_newest = has_slow_members or self._l1_factor > 1
-            is_descent = not self._is_refinement(round_index)
-            # One rejection damps a divergence. Further losses may be the cost of a pattern that
-            # the validation rows lack, and rejecting them too would stop the descent.
-            is_strict = self._hyperparameters.has_strict_descent and not self._has_rejected_step
-            if validator and not validator.validate_step(
-                version, state.average, prefers_newest, is_strict and is_descent
-            ):
+            if validator and not validator.validate_step(state.average):
                 state, is_rejected = self.optimizer.reject_step(self.optimizer_state), True
-                self._has_rejected_step = True
-            elif validator and is_sweep:
-                validator.restart_selection(version)
-            # Members whose legitimate rows outrank their fraud rows contradict the parent.
-            is_confirmed = (
-                round_index >= MIN_PHASE_ROUND_COUNT
-                and compute_pair_error(self.tables.histograms) < 0.5
-            )
-            if validator and is_confirmed and validator.state.selected_version == version:
-                validator.state.fallback_weights = b""
+            elif validator:
+                self._select_version(validator, is_sweep, absent_share)
             self.optimizer_state = state
-        if validator and (round_index <= BASELINE_ROUND_INDEX or is_sweep):
-            validator.record_baseline()
-        elif validator and validator.is_overfitting():
-            self._l1_factor = min(self._l1_factor * L1_GROWTH_FACTOR, MAX_L1_FACTOR)
-        is_late_descent = round_index >= RAMP_STEP_COUNT and not self._is_refinement(round_index)
-        if validator and is_late_descent and not self._is_oscillating():
-            has_fall = validator.has_unguarded_fall()
-            self._fallen_round_count = self._fallen_round_count + 1 if has_fall else 0
+        if validator and self._rows.step:
+            step_auc = compute_step_auc(self._model, validator.weights, self._rows.step)
+            is_baseline = schedule.round_index <= BASELINE_ROUND_INDEX or is_sweep
+            self._overfitting.record_version(step_auc, validator.ranks, is_baseline)
         if validator and self._anchor and validator.has_large_gain():
             self._anchor = None  # The parent is far from the optimum.
-            validator.state.fallback_weights = b""
             # A gain that takes longer can come from averaging the sums' noise. Descent undoes it.
-            if round_index < MIN_PHASE_ROUND_COUNT:
-                self.schedule.resume_descent()
-        needs_extension = has_slow_members and (
-            bool(validator and validator.state.selected_weights)
-            or is_fit_improving(self._slow_members, previous, segment)
-        )
-        present_members = np.union1d(segment.groups["member_index"], skipped_members)
-        missing_count = self._member_count - len(present_members)
-        self.schedule.state.has_missing_members = (
-            missing_count > NEGLIGIBLE_SHARE * self._member_count
-        )
-        is_deferred = is_deferred and self.schedule.defer_round()
-        was_descent = self.schedule.state.phase is Phase.DESCENT
-        is_final = self.schedule.record_round(
-            round_index,
-            None if is_rejected or is_deferred else self._measure_quality(),
-            needs_extension,
-        )
-        if was_descent and self.schedule.state.phase is Phase.REFINEMENT:
-            warmup_round_count = self._hyperparameters.refinement_warmup_round_count
-            self.schedule.state.warmup_round_count = warmup_round_count
-        round_count = round_index + 1 - self.schedule.deferred_round_count
+            if schedule.round_index < MIN_PHASE_ROUND_COUNT:
+                schedule.resume_descent()
+        is_deferred = is_deferred and schedule.defer_round()
+        auc = validator.get_auc() if validator else 0.0  # A constant gives the shortest phases.
+        is_final = schedule.record_round(None if is_deferred else auc, absent_share)
+        round_count = schedule.round_index - schedule.deferred_round_count
         if state is None:
             self._empty_round_count += not is_deferred
             self._check_empty_rounds(round_count, is_final)
@@ -311,8 +246,8 @@ class Learner:
         if not validator:
             return RoundOutcome(weights, is_rejected, is_final, None)
         validation = Validation(
-            auc=validator.get_auc(),
-            selected_version=validator.state.selected_version,
+            auc=auc,
+            selected_version=validator.state.selection.version,
             is_step_rejected=is_rejected,
             reference_positive_count=self._rows.distinct_fraud_row_count,
         )
@@ -336,7 +271,7 @@ class Learner:
 
         objective = self._settings.objective
         # The pair loss alone finds the fraud patterns in fewer rounds.
-        if objective == "pairwise-tail" and not self._is_refinement(version - self._start_version):
+        if objective == "pairwise-tail" and self.schedule.get_phase() is Phase.DESCENT:
             objective = "pairwise"
         self.tables.advance_tables(
             version,
@@ -347,18 +282,18 @@ class Learner:
             limit_histograms,
         )
 
-    def _measure_quality(self) -> float:
-        """Return the value whose plateau ends the phase. A constant gives the shortest phases."""
-        if not self._validator:
-            return 0.0
-        recall_weight = PLATEAU_RECALL_WEIGHT * (self.schedule.state.phase is Phase.REFINEMENT)
-        return self._validator.get_auc() + recall_weight * self._validator.get_mean_recall()
-
-    def _is_oscillating(self) -> bool:
-        return self._fallen_round_count >= OSCILLATING_ROUND_COUNT
-
-    def _is_refinement(self, round_index: int) -> bool:
-        return self.schedule.get_phase(round_index) >= Phase.REFINEMENT
+    def _select_version(self, validator: Validator, is_sweep: bool, absent_share: float) -> None:
+        schedule = self.schedule
+        version = self._start_version + schedule.round_index + 1
+        if is_sweep:
+            validator.restart_selection(version)
+        # Members whose legitimate rows outrank their fraud rows contradict a warm start's parent.
+        elif schedule.has_descent() or compute_pair_error(self.tables.histograms) < 0.5:
+            # Earlier versions lack the slow members' rows, or had too little regularization.
+            has_more_rows = (
+                schedule.is_waiting_round() and absent_share < schedule.prompt_absent_share
+            )
+            validator.select_version(version, has_more_rows or self._overfitting.l1_factor > 1)
 
     def _combine_class_gradients(self, problem: RoundProblem, gradients: FloatArray) -> FloatArray:
         """Return the objective's gradient."""
@@ -373,7 +308,7 @@ class Learner:
         """Unchanged weights look like a plateau, but a job must not finish without training."""
         if 2 * self._empty_round_count <= round_count:
             return
-        self.schedule.state.needs_slow_members = round_count > 2
+        self._needs_slow_members = round_count > 2
         if is_final:
             raise TrainingError(
                 f"{self._empty_round_count} of {round_count} rounds took no step, because too "

@@ -85,6 +85,10 @@ class Participation:
     def list_absent_members(self) -> list[int]:
         return np.flatnonzero(~self._members["is_present"]).tolist()
 
+    def compute_absent_share(self) -> float:
+        """Return the absent members' larger share of a class, or 1 if their rows are unknown."""
+        return 1.0 if self.has_unknown_rows() else self._compute_share(~self._members["is_present"])
+
     def find_dominated_classes(self, absent_members: list[int]) -> NDArray[np.bool_]:
         """Return whether one member has nearly all of each class, because others are absent.
 

@@ -37,7 +37,6 @@ from fedauc.training.leader.reference import (
     create_reference_tasks,
     run_reference_task,
 )
-from fedauc.training.leader.round_cost import compute_cost_ratio
 from fedauc.training.leader.sum_planner import PlannedSum, PlannerState, ScreenedSum
 from fedauc.training.leader.term_selection import SelectorState, TermSelector, get_wide_network
 from fedauc.training.member.hard_negatives import SAMPLE_FRACTION
@@ -215,17 +214,12 @@ class RoundTrainer(Trainer):
     def _advance_version(self, step: ProposedStep) -> Snapshot:
         screened = step.screened
         is_sweep = bool(self._selector and self._selector.is_initial_sweep(self._round_index))
-        schedule, participation = self._learner.schedule, self._planner.participation
-        schedule.record_cost_ratio(
-            compute_cost_ratio(schedule.state.length_ratio, self._count_rare_rows(), participation)
-        )
+        participation = self._planner.participation
+        totals = participation.compute_class_totals()
+        accepted_shares = participation.count_accepted_rows() / totals.clip(1)
+        self._learner.schedule.record_accepted_share(float(accepted_shares.min()))
         outcome = self._learner.validate_step(
-            self._round_index,
-            step.state,
-            screened.segment,
-            is_sweep,
-            screened.is_deferred,
-            self._planner.rotation.recently_skipped_members,
+            step.state, is_sweep, screened.is_deferred, participation.compute_absent_share()
         )
         self._version += 1
         self._working_set = self._select_working_set()
@@ -243,8 +237,7 @@ class RoundTrainer(Trainer):
         return self._version - self._plan.start_version
 
     def _is_waiting_round(self) -> bool:
-        is_scheduled = self._learner.schedule.is_waiting_round(self._round_index)
-        return is_scheduled or self._planner.needs_late_members()
+        return self._learner.is_waiting_round() or self._planner.needs_late_members()
 
     def _select_working_set(self) -> WorkingSet:
         selector, iterate = self._selector, self._learner.optimizer_state.iterate
