@@ -6,4 +6,4 @@
   `with` block then joined its thread, which needs the same lock. The faster CSV load added that generator, but three older ones held an executor in the same way. So a member could hang after an invalid file.
 - **Fix.** All four use `open_generator_executor`. If the generator is closed early, it cancels the queued tasks and joins nothing.
 - **Cost.** A task that is already running ends after the generator has been closed.
-- **Test.** `test_closing_a_generator_joins_no_thread` in `tests/data/test_read_ahead.py`. It checks the join, and does not reproduce the collector's timing. No independent tester has seen the fix.
+- **Test.** `test_closing_a_generator_joins_no_thread` in `tests/data/test_threads.py`. It checks the join, and does not reproduce the collector's timing. No independent tester has seen the fix.

@@ -4,7 +4,6 @@ Both replay the log up to that version, so they check the same digest chain as a
 """
 
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 from typing import cast
@@ -12,7 +11,7 @@ from typing import cast
 import msgspec
 
 from fedauc.client.model_file import TrainedModel
-from fedauc.data.read_ahead import submit_ahead
+from fedauc.data.threads import map_on_threads
 from fedauc.deployment.archive_store import ArchiveStore
 from fedauc.errors import FedaucError
 from fedauc.protocol.stored_model import create_member_spec
@@ -49,9 +48,8 @@ def read_archived_model(url: str, version: int | None, model_name: str) -> Train
         return get_application_data(archive.read_entry(store, index).data)
 
     indexes = range(1, store.find_listed_end() + 1)
-    with ThreadPoolExecutor(ARCHIVE_REQUEST_COUNT) as executor:
-        requests = submit_ahead(executor, read_entry, indexes, ARCHIVE_REQUEST_COUNT)
-        return _read_model((item.result() for _, item in requests), read_entry, version, model_name)
+    results = map_on_threads(read_entry, indexes, ARCHIVE_REQUEST_COUNT)
+    return _read_model((entry for _, entry in results), read_entry, version, model_name)
 
 
 def _read_model(

@@ -32,10 +32,9 @@ from fedauc.data.encoding.distinct_ids import convert_to_hashes
 from fedauc.data.encoding.row_ids import MISSING_ID_HASH
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.partitions.samples import Partition
-from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.splitting.report_filter import hash_inputs
 from fedauc.data.splitting.row_hashes import Hashes, Mask
-from fedauc.data.threads import BATCH_THREAD_COUNT, create_array_executor
+from fedauc.data.threads import map_on_threads
 from fedauc.errors import FedaucError, describe_error
 from fedauc.files import sync_path, write_private_file
 from fedauc.member.row_keys import RowKey, create_row_key, hash_sampled_ids
@@ -221,9 +220,8 @@ def hash_partitions(partitions: Iterable[Partition], key: RowKey) -> None:
         for item in unhashed
         for start in range(0, len(item.sample), size)
     )
-    with create_array_executor() as executor:
-        tasks = submit_ahead(executor, key.hash_values_and_parts, batches, BATCH_THREAD_COUNT)
-        hashes = np.hstack([np.empty((2, 0), np.uint64), *(task.result() for _, task in tasks)])
+    results = map_on_threads(key.hash_values_and_parts, batches)
+    hashes = np.hstack([np.empty((2, 0), np.uint64), *(result for _, result in results)])
     for item in unhashed:  # Rows with IDs need no part hashes.
         _value_hashes[item] = key, hashes[: 1 if key.id_column else 2, : len(item.sample)].copy()
         hashes = hashes[:, len(item.sample) :]

@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.scoring.dated_table import DatedTable
-from fedauc.client.scoring.parallel import map_on_threads
 from fedauc.data.batches.batch import Batch
 from fedauc.data.batches.selection import select_features
 from fedauc.data.encoding.inputs import Encoder
@@ -20,7 +19,7 @@ from fedauc.data.fitting.inference import is_named_as_code
 from fedauc.data.fitting.profiling import profile_table
 from fedauc.data.fitting.spec_fitting import LISTED_REASON, fit_features
 from fedauc.data.splitting.row_hashes import Mask, exclude_columns
-from fedauc.data.threads import BATCH_THREAD_COUNT
+from fedauc.data.threads import map_on_threads
 from fedauc.trees.bin_table import BinTable
 from fedauc.trees.columns import (
     CategoryColumn,
@@ -117,7 +116,7 @@ class TreeInputs:
         optional = {*spec.optional_columns, *spec.column_names[shared_count:]}
         selection = replace_fields(selection, optional_columns=optional, requires_labels=True)
         batches = table.read_batches(selection, table.all_rows)
-        parts = map_on_threads(encode_batch, batches, BATCH_THREAD_COUNT)
+        parts = map_on_threads(encode_batch, batches)
         self.matrix = np.concatenate([part for _, part in parts])
 
     def refuse_leaks(self) -> None:

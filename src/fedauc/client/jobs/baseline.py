@@ -21,9 +21,8 @@ from fedauc.client.scoring.scorer import Scorer
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import normalize_column_name
 from fedauc.data.holdout.parts import SplitHoldout
-from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.splitting.row_hashes import Mask, compute_group_ids
-from fedauc.data.threads import create_array_executor
+from fedauc.data.threads import map_on_threads
 from fedauc.errors import FedaucError, escape_text
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec
@@ -162,12 +161,8 @@ def _score_report_rows(
     block_bytes = 4 * BLOCK_ROW_COUNT * model.feature_spec.input_width
     thread_count = int(np.clip(MAX_INPUT_BYTES // block_bytes, 1, MAX_THREAD_COUNT))
     thread_count = 1 if module else thread_count  # A module may not be thread-safe.
-    with (
-        threadpool_limits(1, "blas"),  # Idle BLAS threads would spin while rows are encoded.
-        create_array_executor(thread_count) as executor,
-    ):
-        tasks = submit_ahead(executor, score_block, encoded_blocks, thread_count)
-        parts = [task.result() for _, task in tasks]
+    with threadpool_limits(1, "blas"):  # Idle BLAS threads would spin while rows are encoded.
+        parts = [part for _, part in map_on_threads(score_block, encoded_blocks, thread_count)]
     scores = np.concatenate(parts, dtype=np.float32)
     if not np.isfinite(scores).all():
         raise ModelFileError("it gives a row a score that is not finite")

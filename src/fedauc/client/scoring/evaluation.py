@@ -14,11 +14,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from fedauc.algorithms.comparison import (
-    Estimate,
-    compare_auc,
-    estimate_auc,
-)
+from fedauc.algorithms.comparison import Estimate, compare_auc, estimate_auc
 from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.algorithms.thresholds import Threshold, compute_thresholds
 from fedauc.client.model_file import TrainedModel

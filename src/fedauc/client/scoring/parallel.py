@@ -1,4 +1,4 @@
-"""Applies a function to a stream of items concurrently, in order and with bounded memory."""
+"""Applies a function to a stream of items on processes, in order and with bounded memory."""
 
 import multiprocessing
 import signal
@@ -9,16 +9,8 @@ from multiprocessing.process import BaseProcess
 from queue import SimpleQueue
 from typing import cast
 
-from fedauc.data.read_ahead import Item, Result, open_generator_executor, submit_ahead
+from fedauc.data.threads import Item, Result, map_on_threads
 from fedauc.errors import FedaucError, describe_exit
-
-
-def map_on_threads(
-    function: Callable[[Item], Result], items: Iterable[Item], worker_count: int
-) -> Iterator[tuple[Item, Result]]:
-    with open_generator_executor(worker_count) as executor:
-        for item, future in submit_ahead(executor, function, items, worker_count):
-            yield item, future.result()
 
 
 def map_on_processes(

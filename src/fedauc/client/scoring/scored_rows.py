@@ -8,10 +8,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedauc.algorithms.comparison import (
-    ClassScores,
-    ClusterIds,
-)
+from fedauc.algorithms.comparison import ClassScores, ClusterIds
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.scoring.evaluated_columns import EvaluatedColumns, Numbers
 from fedauc.client.scoring.member_notes import MemberNotes

@@ -15,7 +15,7 @@ import pyarrow as pa
 from fedauc.algorithms.column_effects import ColumnEffects
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.model_file import TrainedModel
-from fedauc.client.scoring.parallel import map_on_processes, map_on_threads
+from fedauc.client.scoring.parallel import map_on_processes
 from fedauc.client.scoring.prediction_input import PredictionInput
 from fedauc.data.batches.batch import Batch
 from fedauc.data.encoding.flag_check import FlagCheck, list_flag_columns
@@ -25,7 +25,7 @@ from fedauc.data.features.column_statistics import MIN_ROW_COUNT, find_shifts
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.data.fitting.compatibility import complete_statistics
 from fedauc.data.fitting.profiling import PROFILE_ROW_COUNT, profile_sample
-from fedauc.data.read_ahead import Item, Result
+from fedauc.data.threads import Item, Result, map_on_threads
 
 logger = logging.getLogger(__name__)
 

@@ -17,7 +17,7 @@ from fedauc.data.csv.layout import CsvLayout
 from fedauc.data.csv.quoting import Rows
 from fedauc.data.csv.text import find_invalid_byte
 from fedauc.data.errors import DataError
-from fedauc.data.read_ahead import open_generator_executor, prefetch_items, submit_ahead
+from fedauc.data.threads import map_on_threads, prefetch_items
 
 CHUNK_BYTES = 1 << 22
 # Arrow converts a block column by column, which is twice as fast if it stays in the L2 cache.
@@ -52,9 +52,8 @@ class CsvParser:
         chunks = read_chunks(self.path, self.layout, min(max_chunk_bytes, CHUNK_BYTES))
         if thread_count > 1:  # Finding the rows takes as long as sampling them.
             chunks = prefetch_items(chunks)
-        with open_generator_executor(thread_count) as executor:
-            for _, future in submit_ahead(executor, self._parse_chunk, chunks, thread_count):
-                yield future.result()
+        for _, cells in map_on_threads(self._parse_chunk, chunks, thread_count):
+            yield cells
 
     def _parse_chunk(self, chunk: Chunk) -> NumberedCells:
         rows, first_row, layout = chunk.readings[0], chunk.first_row, self.layout

@@ -11,9 +11,13 @@ import pyarrow as pa
 
 from fedauc.data.batches.batch import Batch
 from fedauc.data.batches.selection import Selection
-from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.tables.reading import ParquetTable, Table
-from fedauc.data.threads import BATCH_THREAD_COUNT, COLUMN_THREAD_COUNT, create_array_executor
+from fedauc.data.threads import (
+    BATCH_THREAD_COUNT,
+    COLUMN_THREAD_COUNT,
+    create_array_executor,
+    submit_ahead,
+)
 
 GROUP_COLUMN_COUNT = 32
 MIN_ROW_COUNT = 1 << 15  # A smaller file is read faster in one pass.

@@ -7,9 +7,8 @@ from fedauc.data.batches.batch import Batch
 from fedauc.data.batches.selection import Selection
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import normalize_column_name
-from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.tables.reading import Table
-from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
+from fedauc.data.threads import COLUMN_THREAD_COUNT, map_on_threads
 
 _FIRST_ROW_COUNT = 16  # These show most columns of categories, whose parsing is slow.
 
@@ -41,10 +40,8 @@ class NumberCheck:
             return
         plain_columns = list(filter(second.has_plain_numbers, self._text_columns))
         batches = chain([second], batches)
-        with create_array_executor(COLUMN_THREAD_COUNT) as executor:
-            for batch, task in submit_ahead(executor, parse_columns, batches, COLUMN_THREAD_COUNT):
-                task.result()
-                yield batch
+        for batch, _ in map_on_threads(parse_columns, batches, COLUMN_THREAD_COUNT):
+            yield batch
 
     def add_batch(self, batch: Batch) -> None:
         if self._is_strict:

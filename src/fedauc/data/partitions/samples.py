@@ -47,14 +47,13 @@ from fedauc.data.partitions.number_check import NumberCheck
 from fedauc.data.partitions.sample_plan import RowCounts as RowCounts
 from fedauc.data.partitions.sample_plan import SamplePlan
 from fedauc.data.partitions.sample_plan import add_counts as add_counts
-from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.splitting.directory_ids import DirectoryIds, find_reserved_keys
 from fedauc.data.splitting.member_rule import ReservedRowFilter
 from fedauc.data.splitting.report_filter import remove_report_rows
 from fedauc.data.splitting.row_hashes import exclude_columns
 from fedauc.data.storage.base import SourceFile
 from fedauc.data.tables.reading import CsvTable, Table, open_table
-from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
+from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor, submit_ahead
 
 _SLACK_FACTOR = 2  # A sample may be this much larger than its plan.
 # Per call of the encoder. They bound its temporary arrays, and its calls of NumPy per row.

@@ -15,7 +15,7 @@ import pyarrow as pa
 from xxhash import xxh3_128
 
 from fedauc.data.errors import DataError
-from fedauc.data.read_ahead import open_generator_executor
+from fedauc.data.threads import open_generator_executor
 
 # A store may give two writes within this time the same timestamps.
 TIMESTAMP_RESOLUTION_SECONDS = 2.0

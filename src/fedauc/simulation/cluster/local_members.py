@@ -6,9 +6,10 @@ from pathlib import Path
 
 import msgspec
 
-from fedauc.client.scoring.parallel import map_on_processes, map_on_threads
+from fedauc.client.scoring.parallel import map_on_processes
 from fedauc.data.errors import DataError
 from fedauc.data.partitions.loading import count_member_rows
+from fedauc.data.threads import map_on_threads
 from fedauc.deployment.provisioning import enroll_members
 from fedauc.protocol.job import JobSpec
 from fedauc.simulation import member_host

@@ -12,8 +12,7 @@ from numpy.typing import NDArray
 from fedauc.algorithms.model import FloatArray
 from fedauc.data.encoding.rows import Holdout
 from fedauc.data.features.split import UNUSED_ROW_HASH, mark_report_rows, resolve_reference_fraction
-from fedauc.data.read_ahead import submit_ahead
-from fedauc.data.threads import BATCH_THREAD_COUNT, create_array_executor
+from fedauc.data.threads import map_on_threads
 from fedauc.training.contract.interface import TrainingError
 from fedauc.training.holdout.chunks import ClassRows as ClassRows
 from fedauc.training.holdout.chunks import (
@@ -173,9 +172,8 @@ def _encode_parts(
         blocks = [
             (p, i) for p, rows in kept.items() for i in range(-(-len(rows) // block_row_count))
         ]
-        with create_array_executor() as executor:  # It idles while the caller does other work.
-            for _, task in submit_ahead(executor, encode_block, blocks, BATCH_THREAD_COUNT):
-                yield from task.result()
+        for _, chunks in map_on_threads(encode_block, blocks):
+            yield from chunks
 
     probe_rows = select_probe_rows(get_reference_rows, len(labels))
     return ChunkStream(iterate_chunks(), probe_rows, reference_chunk_count)

@@ -3,8 +3,7 @@ from threading import Event
 
 import pytest
 
-from fedauc.client.scoring.parallel import map_on_threads
-from fedauc.data.read_ahead import prefetch_items, submit_ahead
+from fedauc.data.threads import map_on_threads, prefetch_items, submit_ahead
 
 
 @pytest.mark.parametrize("wrap_items", [iter, prefetch_items])
