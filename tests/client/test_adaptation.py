@@ -4,6 +4,7 @@ from datetime import date
 from types import SimpleNamespace
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
@@ -122,10 +123,12 @@ def test_file_layout_and_repeated_ids_do_not_change_the_result(tmp_path, shared_
     )
 
 
-def test_column_that_reveals_the_label_needs_a_decision(shared_model):
-    table = draw_rows(1)
+@pytest.mark.parametrize("has_amounts", [False, True])
+def test_column_that_reveals_the_label_needs_a_decision(shared_model, has_amounts):
+    table = draw_rows(1, 4000)
     is_reported = get_labels(table) & (np.arange(len(table)) % 2 == 0)
-    table = table.append_column("dispute_reason", [np.where(is_reported, "stolen", "")])
+    values = table["amount"].to_numpy() if has_amounts else ["stolen"] * len(table)
+    table = table.append_column("dispute_reason", [pa.array(values, mask=~is_reported)])
     with pytest.raises(FedaucError, match=r"'dispute_reason'.*--ignore-column"):
         adapt_model(shared_model, table)
     spec = replace(shared_model.feature_spec, ignored_columns={"Dispute Reason": LISTED_REASON})
@@ -204,6 +207,16 @@ def test_bad_input_replaces_no_file(
     with pytest.raises(FedaucError, match=message):
         CliRunner().invoke(app, arguments, catch_exceptions=False)
     assert {path: path.read_bytes() for path in tmp_path.iterdir()} == files
+
+
+def test_damaged_trees_never_reach_lightgbm(adapted_model):
+    adaptation, generator = adapted_model.adaptation, np.random.default_rng(0)
+    for index in generator.integers(len(adaptation.trees.booster), size=20):
+        data = bytearray(adaptation.trees.booster)
+        data[index] ^= 1
+        damaged = replace(adaptation, trees=replace(adaptation.trees, booster=bytes(data)))
+        with pytest.raises(FedaucError, match="local trees are invalid"):
+            Predictor(replace(adapted_model, adaptation=damaged))
 
 
 def test_only_trees_need_the_extra(monkeypatch, shared_model, adapted_model):

@@ -39,12 +39,7 @@ class Calibration(msgspec.Struct, frozen=True):
 
     def compute_log_odds(self, fraud_rate: float) -> Vector:
         """Return the log odds of fraud at each of `scores`."""
-        if not 0 < fraud_rate < 1:
-            raise FedaucError(
-                f"fraud rate {fraud_rate:g}: expected a share between 0 and 1, "
-                "such as 0.001 for 0.1%"
-            )
-        prior_log_odds = math.log(fraud_rate / (1 - fraud_rate))
+        prior_log_odds = compute_prior_log_odds(fraud_rate)
         return np.array([ratio + prior_log_odds for ratio in self.log_likelihood_ratios])
 
     def compute_probabilities(
@@ -52,6 +47,14 @@ class Calibration(msgspec.Struct, frozen=True):
     ) -> NDArray[np.float32]:
         log_odds = np.interp(scores, self.scores, self.compute_log_odds(fraud_rate))
         return _compute_sigmoid(log_odds).astype(np.float32)
+
+
+def compute_prior_log_odds(fraud_rate: float) -> float:
+    if not 0 < fraud_rate < 1:
+        raise FedaucError(
+            f"fraud rate {fraud_rate:g}: expected a share between 0 and 1, such as 0.001 for 0.1%"
+        )
+    return math.log(fraud_rate / (1 - fraud_rate))
 
 
 def fit_calibration(

@@ -50,7 +50,7 @@ class LocalTrees(msgspec.Struct, frozen=True):
 
     shared_weight: float
     columns: tuple[Column, ...]  # The trees read their bins. The numeric ones come first.
-    text: str  # LightGBM's model format.
+    booster: bytes  # LightGBM's text format in zlib, whose checksum protects LightGBM's parser.
 
 
 class AdaptationReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -71,25 +71,18 @@ class AdaptationReport(msgspec.Struct, frozen=True, kw_only=True):
     amount_column: str | None
 
     def list_facts(self) -> dict[str, str]:
-        gain, rows = self.auc_gain, "{:,} fraud and {:,} legitimate rows".format
-        facts = {
-            "Outcome": self.outcome,
-            "AUC gain of the trees": gain
-            and f"{gain.value:+.4f} ({gain.low:+.4f} to {gain.high:+.4f})",
-            "Training": self.last_training_day
-            and f"{rows(*self.training_row_counts)}, up to {self.last_training_day}",
-            "Validation": self.last_training_day
-            and f"{rows(*self.validation_row_counts)}, up to {self.last_day}. "
-            f"{self.validation_note}",
-            "Thresholds": rows(*self.threshold_row_counts),
-            "Private columns": ", ".join(self.private_columns),
-            "Unused columns": ", ".join(
-                map("{0[0]} ({0[1]})".format, self.ignored_columns.items())
-            ),
-            "Expected loss": self.amount_column
-            and f"of {self.amount_column}, for a fraud rate of {self.fraud_rate:.3g}",
-        }
-        return {name: text for name, text in facts.items() if text}
+        facts, rows = {"Outcome": self.outcome}, "{:,} fraud and {:,} legitimate rows".format
+        if gain := self.auc_gain:
+            facts["AUC gain"] = f"{gain.value:+.4f} ({gain.low:+.4f} to {gain.high:+.4f})"
+        if self.last_training_day:
+            facts["Training"] = f"{rows(*self.training_row_counts)} up to {self.last_training_day}"
+            facts["Validation"] = f"{rows(*self.validation_row_counts)}. {self.validation_note}"
+            facts["Private columns"] = ", ".join(self.private_columns) or "none"
+        if unused := [f"{name} ({reason})" for name, reason in self.ignored_columns.items()]:
+            facts["Unused columns"] = ", ".join(unused)
+        if self.amount_column:
+            facts["Expected loss"] = f"{self.amount_column} at the fraud rate {self.fraud_rate:.3g}"
+        return facts | {"Thresholds": rows(*self.threshold_row_counts)}
 
 
 class Adaptation(msgspec.Struct, frozen=True):

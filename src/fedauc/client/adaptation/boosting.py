@@ -1,6 +1,7 @@
 """Trains LightGBM on top of the shared score. See journal/decisions/local-adaptation.md."""
 
 import re
+import zlib
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -87,8 +88,8 @@ def train_trees(
     error = np.sqrt(max(day_sums @ day_sums, len(gains) * gains.var(), 1))
     # With this objective, LightGBM and the converter both return the plain sum of the trees.
     text = re.sub("(?m)^objective=.*", "objective=regression", booster.model_to_string())
-    text = text[: text.index("feature_importances:")]
-    return TreeResult(LocalTrees(weight, tuple(inputs.columns), text), scores, gains.sum() / error)
+    data = zlib.compress(text[: text.index("feature_importances:")].encode())
+    return TreeResult(LocalTrees(weight, tuple(inputs.columns), data), scores, gains.sum() / error)
 
 
 def _fit_log_odds(scores: NDArray[np.float64], labels: Mask) -> tuple[float, float]:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.scoring.dated_table import DatedTable
 from fedauc.data.batches.batch import Batch
-from fedauc.data.batches.selection import select_features
+from fedauc.data.batches.selection import Selection, select_features
 from fedauc.data.encoding.inputs import Encoder
 from fedauc.data.errors import DataError
 from fedauc.data.features.spec import FeatureSettings, FeatureSpec, NumericFeature
@@ -51,29 +51,22 @@ def add_private_features(
     reserved = [table.label, *spec.column_names]
     if conflicts := set(names := [*named, *ignored]) - set(exclude_columns(names, reserved)):
         raise DataError("the label or a shared feature is no private column", column=min(conflicts))
-    others = exclude_columns(table.column_names, reserved)
+    keys = [name for name in (spec.id_column, table.time_column) if name]
+    others = exclude_columns(table.column_names, reserved + keys)
     listed = [name for name, reason in spec.ignored_columns.items() if reason == LISTED_REASON]
-    candidates = list(named) or exclude_columns(others, [*listed, spec.id_column or ""])
-    candidates = exclude_columns(candidates, [*ignored, table.time_column or ""])
+    candidates = exclude_columns(named or exclude_columns(others, listed), [*ignored, *keys])
     numbers = [name for name in candidates if not is_named_as_code(name)]
     # The shared numbers show a CSV file's decimal mark.
-    shared = select_features(spec, [table.label, *candidates])
-    selection = replace_fields(
-        shared,
-        number_columns={*shared.number_columns, *numbers},
-        optional_columns={*shared.optional_columns, *candidates},
-    )
+    selection = _select_columns(table, spec, candidates)
+    selection = replace_fields(selection, number_columns={*selection.number_columns, *numbers})
     batches = [b.select_columns(candidates) for b in table.read_batches(selection, table.all_rows)]
     settings = FeatureSettings(public=tuple(candidates))  # No other party sees these values.
     try:
         features, reasons = fit_features(batches, candidates, settings, {})
     except DataError as error:  # Its remedy names the keys of a job file.
-        raise DataError(
-            re.sub(r"list it in features.*?ignore", "use --ignore-column", str(error))
-        ) from error
-    for name in exclude_columns(
-        others, [*candidates, spec.id_column or "", table.time_column or ""]
-    ):
+        message = re.sub(r"list it in features.*?ignore", "use --ignore-column", str(error))
+        raise DataError(message) from error
+    for name in exclude_columns(others, candidates):
         reasons[name] = "not selected" if exclude_columns([name], listed) else _IGNORED_REASON
     try:
         joined = replace(spec, features=spec.features + tuple(features))
@@ -84,6 +77,12 @@ def add_private_features(
         statistics = replace(spec.statistics, columns=spec.statistics.columns | columns)
         joined = replace(joined, statistics=statistics)
     return joined, reasons
+
+
+def _select_columns(table: DatedTable, spec: FeatureSpec, private_columns: list[str]) -> Selection:
+    """Older files may lack a private column."""
+    selection = select_features(spec, [table.label, *private_columns])
+    return replace_fields(selection, optional_columns={*spec.optional_columns, *private_columns})
 
 
 class TreeInputs:
@@ -112,20 +111,18 @@ class TreeInputs:
             codes = (compute_codes(inputs, rows) for inputs in self._categories)
             return np.column_stack([bin_table.compute_bins(rows), *codes]).astype(np.float32)
 
-        selection = select_features(spec, [table.label], converts_all_rows=True)
-        optional = {*spec.optional_columns, *spec.column_names[shared_count:]}
-        selection = replace_fields(selection, optional_columns=optional, requires_labels=True)
-        batches = table.read_batches(selection, table.all_rows)
-        parts = map_on_threads(encode_batch, batches)
+        selection = _select_columns(table, spec, spec.column_names[shared_count:])
+        selection = replace_fields(selection, converts_all_rows=True, requires_labels=True)
+        parts = map_on_threads(encode_batch, table.read_batches(selection, table.all_rows))
         self.matrix = np.concatenate([part for _, part in parts])
 
     def refuse_leaks(self) -> None:
         labels = self._table.rows.labels
         for index in np.flatnonzero(self.is_private):
             codes = self.matrix[:, index].astype(np.intp)
-            fraud = np.bincount(codes, labels) / labels.sum()
-            legitimate = (np.bincount(codes, ~labels) + 1) / (~labels).sum()
-            if (share := fraud[fraud > LEAK_RATIO * legitimate].sum()) > MAX_LEAKED_SHARE:
+            fraud, legitimate = (np.bincount(codes, x) / x.sum() for x in (labels, ~labels))
+            share = fraud[fraud > LEAK_RATIO * legitimate].sum()
+            if share > max(MAX_LEAKED_SHARE, LEAK_RATIO / (~labels).sum()):  # Or else by chance.
                 raise DataError(
                     f"{share:.0%} of the fraud rows have values that hardly any legitimate row "
                     "has, as if the column were filled in after the fraud was known; pass it to "
@@ -144,9 +141,8 @@ class TreeInputs:
             weights = (is_training * values for values in (self._table.rows.labels, probabilities))
             sums = np.reshape([np.bincount(cells, x, shape[1] * size) for x in weights], shape)
             fraud, expected = sums.sum(axis=1, keepdims=True) - sums + PRIOR_FRAUD_COUNT
-            bins = (
-                (128 + BINS_PER_LOG_RATIO * np.log(fraud / expected)).clip(0, 255).astype(np.uint8)
-            )
+            ranks = 128 + BINS_PER_LOG_RATIO * np.log(fraud / expected)
+            bins = ranks.clip(0, 255).astype(np.uint8)
             self.matrix[:, index] = bins[folds, codes]
             inputs = item.indicator_start, item.indicator_count, item.lookup_input, item.lookup_size
             self.columns.append(CategoryColumn(*inputs, bins[-1].tobytes(), is_ordered=True))

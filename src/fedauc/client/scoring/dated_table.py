@@ -59,7 +59,7 @@ class DatedTable:
             raise DataError(reason.format(*counts), self.path)
         # Without a member rule, the split rule says nothing about a member's rows.
         is_reserved = select_untrained_rows([self.rows])[0] if spec.member_rule else None
-        self._is_new = ~self.rows.is_noted if is_reserved is None and notes else is_reserved
+        self._is_new = ~self.rows.is_noted if is_reserved is None else is_reserved
         self.time_column, self.days = self._read_days(time_column)
 
     def count_rows(self, mask: Mask) -> tuple[int, int]:
@@ -68,30 +68,17 @@ class DatedTable:
 
     def select_new_rows(self, mask: Mask) -> tuple[Mask, str]:
         """Omit the rows that trained the shared model, if enough remain. Also return a sentence."""
-        if self._is_new is None:
-            return (
-                mask,
-                "If these rows have trained the shared model, its figures are optimistic.",
-            )
-        counts, new_counts = (self.count_rows(item) for item in (mask, mask & self._is_new))
-        count = sum(counts) - sum(new_counts)
-        if all(new >= MIN_NEW_SHARE * total for new, total in zip(new_counts, counts, strict=True)):
-            return (
-                mask & self._is_new,
-                f"{count:,} rows that trained the shared model are left out.",
-            )
-        return (
-            mask,
-            f"{count:,} of these rows trained the shared model, so its figures are optimistic.",
-        )
+        counts, new_counts = np.array([self.count_rows(x) for x in (mask, mask & self._is_new)])
+        if not (count := (counts - new_counts).sum()):
+            return mask, "If these rows trained the shared model, its figures are optimistic."
+        if (new_counts >= MIN_NEW_SHARE * counts).all():
+            return mask & self._is_new, f"{count:,} rows trained the shared model, and are omitted."
+        return mask, f"{count:,} of these rows trained the shared model, which favors it."
 
     def read_batches(self, selection: Selection, mask: Mask) -> Iterator[Batch]:
         """Read the table again. `selection` must have the label."""
-        reader, indexes, start = (
-            LabelReader(self.label, self._spec.labels),
-            self.rows.indexes[mask],
-            0,
-        )
+        reader = LabelReader(self.label, self._spec.labels)
+        indexes, start = self.rows.indexes[mask], 0
         for batch, _ in map(reader.select_rows, self._source.read_batches(selection)):
             rows = indexes[slice(*indexes.searchsorted([start, start + len(batch)]))] - start
             start += len(batch)

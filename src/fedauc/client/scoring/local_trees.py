@@ -4,6 +4,7 @@ Invariant: the trees read only bins, which are small integers. So no rounding ca
 another leaf in ONNX than here.
 """
 
+import zlib
 from importlib import import_module
 from typing import Any
 
@@ -31,8 +32,8 @@ class LocalScorer:
         lightgbm, ensemble = import_extra("lightgbm"), Ensemble(columns=trees.columns)
         try:
             ensemble.check_inputs(spec.input_width)
-            self.booster = lightgbm.Booster(model_str=trees.text)
-        except (ValueError, lightgbm.basic.LightGBMError) as error:
+            self.booster = lightgbm.Booster(model_str=zlib.decompress(trees.booster).decode())
+        except (ValueError, zlib.error, lightgbm.basic.LightGBMError) as error:
             raise ModelFileError(f"the model's local trees are invalid: {error}") from error
         self.shared_weight, self._bin_table = trees.shared_weight, BinTable(trees.columns)
         self._features = find_column_features(ensemble, spec)  # By column.
