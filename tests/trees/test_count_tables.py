@@ -1,9 +1,7 @@
 from itertools import islice
 
-import msgspec
 import numpy as np
 import pytest
-import zstandard
 
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.data.features.spec import LOOKUP_INPUT_UNIT
@@ -25,7 +23,7 @@ from fedauc.trees.ensemble import encode_ensemble
 from fedauc.trees.grower import apply_sums, skip_fold, start_growth
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.selection import finish_ensemble
-from fedauc.trees.state import Counts, decode_state
+from fedauc.trees.state import Counts
 from fedauc.trees.statistics import create_statistic_columns
 from testing.boosting import run_boosting
 
@@ -176,21 +174,6 @@ def test_columns_come_from_the_folds_that_are_not_skipped(risky_rounds, skipped_
     else:
         rate_bins = growth.increment.columns[2].get_bins().astype(np.float32)
         assert compute_metrics(rate_bins[RISKY_MERCHANTS], rate_bins).auc > min_auc
-
-
-def test_counts_that_release_0_5_0_started_keep_a_cell_for_each_code(monkeypatch):
-    class_rows = draw_classes(0, row_count=STEP_ROW_COUNT)
-    with monkeypatch.context() as patch:
-        patch.setattr("fedauc.trees.count_tables.MIN_CELL_COUNT", 2**20)
-        first, second, last = run_rounds(class_rows, FOLD_COUNT, noise_factor=0)
-    assert first.request.length > MERCHANT_COUNT
-    assert decode_state(start_growth(FEATURES, class_rows, 0).state).counts.cell_counts[0] < 2**17
-    fields = msgspec.msgpack.decode(zstandard.decompress(second.growth.state))
-    del fields["counts"]["cell_counts"]
-    state = zstandard.compress(msgspec.msgpack.encode(fields))
-    step_rows = list(map(ScoredRows, class_rows, list_zero_scores(class_rows)))
-    growth = apply_sums(state, last.request, step_rows, last.means, (STEP_ROW_COUNT,) * 2)
-    assert growth.increment.columns == last.growth.increment.columns
 
 
 FALSE_TABLES = {  # Each maps a fold's true [class, cell] to a sum with a hostile term.

@@ -7,7 +7,7 @@ from fedauc.algorithms.metrics import compute_metrics
 from fedauc.trees.columns import list_plain_inputs
 from fedauc.trees.ensemble import encode_ensemble
 from fedauc.trees.grower import apply_sums
-from fedauc.trees.planning import MAX_LENGTH
+from fedauc.trees.growth_rates import RATES
 from fedauc.trees.request import decode_request, encode_request
 from fedauc.trees.selection import finish_ensemble
 from fedauc.trees.sums import compute_mean_vector
@@ -73,7 +73,7 @@ def test_uninformative_columns_give_finite_scores_within_the_length_limit(input_
     class_rows = scale * generator.standard_normal((2, 200, input_width), np.float32)
     scores = np.zeros((2, 200), np.float32)
     rounds = list(islice(run_boosting(list_plain_inputs(input_width), class_rows, scores), 10))
-    assert max(item.request.length for item in rounds) <= MAX_LENGTH
+    assert max(item.request.length for item in rounds) <= RATES[0].max_length
     assert np.isfinite(rounds[-1].ensemble.compute_scores(class_rows[0], scores[0])).all()
 
 

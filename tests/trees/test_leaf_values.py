@@ -5,7 +5,9 @@ from itertools import islice, pairwise
 import numpy as np
 import pytest
 
+from fedauc.trees.columns import list_plain_inputs
 from fedauc.trees.grower import apply_sums
+from fedauc.trees.splitting import MAX_NEWTON_STEP
 from testing.boosting import RULE_FEATURES, run_boosting
 from tests.trees.support import ROW_COUNTS, create_scored_rows, draw_classes
 
@@ -33,3 +35,17 @@ def test_small_relative_error_of_the_fraud_sums_has_a_bounded_effect(target):
             scores.append(is_matched @ increment.values)
         changes.append(abs(scores[1] - scores[0]).mean())
     assert np.mean(changes) < 5 * RELATIVE_ERROR
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_leaves_that_no_step_row_matches_share_one_step(seed):
+    """A pattern in two intervals gets many overlapping leaves. The step rows lack its region."""
+    class_rows = np.random.default_rng(seed).standard_normal((2, 20_000, 2), np.float32)
+    class_rows[0, 10_000:] = 1.3 + abs(class_rows[0, 10_000:]) / 4
+    class_rows[:, :1000][class_rows[:, :1000].min(axis=2) > 1] = 0
+    scores = np.zeros((2, 20_000), np.float32)
+    rounds = run_boosting(list_plain_inputs(2), class_rows, scores, seed=seed, step_row_count=1000)
+    history = [
+        item.ensemble.compute_scores(class_rows[0], scores[0]) for item in islice(rounds, 12)
+    ]
+    assert 1 < abs(np.diff(history, axis=0)).max() < 2 * MAX_NEWTON_STEP

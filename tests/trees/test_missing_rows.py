@@ -4,15 +4,13 @@ from itertools import islice
 
 import numpy as np
 import pytest
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from fedauc.algorithms.scores import GRID
 from fedauc.training.boosting.protection import BoostingPlanner, BoostingProblem, ClassMeans
 from fedauc.training.contract.boosting_broadcast import BoostingBroadcast
 from fedauc.training.contract.interface import TrainingPlan
 from fedauc.training.leader.sum_planner import PlannerState
-from fedauc.trees.columns import BIN_COUNT
-from fedauc.trees.encoding import encode_value
 from fedauc.trees.grower import plan_round, start_growth
 from fedauc.trees.missing_rows import StepMeans, record_biased_columns
 from fedauc.trees.rows import ScoredRows
@@ -161,10 +159,3 @@ def test_cell_with_all_the_step_rows_amount_is_not_biased_by_their_lower_mass(
     step = StepMeans(step_shares, 0.9, np.full(2, 0.3), np.array([1, mass_ratio]))
     record_biased_columns(state, request, sums, step_rows, step)
     assert state.is_biased.tolist() == [is_biased]
-
-
-def test_biased_column_of_a_state_without_distorted_bins_has_all_of_them():
-    """That is a state of 0.5.0."""
-    fields = asdict(start_single_column()[0]) | {"is_biased": np.ones(1, np.bool_)}
-    del fields["distorted_bins"]
-    assert decode_state(encode_value(fields)).distorted_bins.sum() == 2 * BIN_COUNT

@@ -40,9 +40,9 @@ def remove_biased_residuals(
         return
     is_biased = np.isin(state.feature_keys, state.feature_keys[state.is_biased])
     is_biased_node = _find_biased_nodes(state, request, step_rows, is_biased)
-    leaves, probes = np.split(is_biased_node, [len(request.proposed_values)])
+    leaves, probes = np.split(is_biased_node, [request.leaf_count])
     segments = probes.repeat(request.segment_counts) | is_biased[request.segments.columns]
-    is_removed = np.append(leaves.repeat(2), segments.repeat(np.diff(request.cell_starts)))
+    is_removed = np.append(leaves, segments.repeat(np.diff(request.cell_starts)))
     for class_index, deficit_sign in enumerate([-1, 1]):
         distorted_bins = state.distorted_bins[request.segments.columns, class_index]
         indexes, bins = np.nonzero(distorted_bins & request.has_bins)
@@ -76,7 +76,7 @@ def _find_confirmed(
     request: RoundRequest, residuals: Array, step_rows: Sequence[ScoredRows], step: StepMeans
 ) -> NDArray[np.bool_]:
     """Return whether the step rows have each of `residuals`, which are shares of the total mass."""
-    leaf_sizes = np.full(len(request.proposed_values), 2)
+    leaf_sizes = np.ones(request.leaf_count, np.intp)
     probe_sizes = np.diff(request.cell_starts[request.segment_starts])
     values = step.values / request.scales.repeat(np.append(leaf_sizes, probe_sizes))
     totals = values[:, slice(*request.cell_starts[:2])].sum(axis=1, keepdims=True)

@@ -18,10 +18,19 @@ class GrowthRates(NamedTuple):
     probe_split_count: float  # The most splits of a probe other than the root.
     root_length: float  # The root's most coordinates. Other probes get the rest of a request.
     initial_level_count: float  # See `initial_nodes.py`.
+    max_probe_share: float  # A larger node resembles the root, and costs members as much time.
+    max_length: float  # Of a request, in coordinates.
+    probe_count: float  # This and the next three are a round's limits.
+    split_count: float
+    value_split_count: float  # Of the splits that select one value of a large vocabulary.
+    value_node_count: float  # Of the queued nodes that do.
 
 
 FRAUD_ROW_COUNTS = 40_000, 640_000
-RATES = GrowthRates(0.7, 0.25, 2, 4000, 0), GrowthRates(0.9, 0.4, 4, 1500, 2)
+RATES = (
+    GrowthRates(0.7, 0.25, 2, 4000, 0, 0.6, 16_000, 100, 256, 30, 8),
+    GrowthRates(0.95, 0.5, 5, 1500, 2, 0.2, 40_000, 1600, 800, 300, 50),
+)
 
 
 def compute_job_size(fraud_row_count: float) -> float:

@@ -13,14 +13,15 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.trees.grower import grow_nodes, open_sums
+from fedauc.trees.grower import open_sums
 from fedauc.trees.growth_rates import compute_growth_rates
 from fedauc.trees.planning import create_request
+from fedauc.trees.queueing import grow_nodes
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.state import decode_state, encode_state
 from fedauc.trees.sums import compute_mean_vector
 
-# Multiplies the sums and their noise. A false split costs only its leaves' four coordinates.
+# Multiplies the sums and their noise. A false split costs only its leaves' coordinates.
 SUM_FACTOR = 3
 
 

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.trees.columns import BIN_COUNT, Bins
+from fedauc.trees.conditions import ConditionTable, create_condition_table
 
 MAX_DEPTH = 8
 MASK_BYTES = BIN_COUNT // 8
@@ -107,6 +108,10 @@ class Nodes:
         return np.asarray(np.diff(miss_counts[:, self.starts], axis=1) == 0)
 
     @cached_property
+    def condition_table(self) -> ConditionTable:
+        return create_condition_table(self.starts, self.columns, self.masks)
+
+    @cached_property
     def match_table(self) -> MatchTable:
         columns, indexes = np.unique(self.columns, return_inverse=True)
         words = self._compute_words(self.starts, indexes, len(columns), word_count=4)
@@ -114,14 +119,14 @@ class Nodes:
 
     @cached_property
     def compact_table(self) -> CompactTable:
-        from fedauc.trees.intrinsics import BLOCK_NODE_COUNT, WORD_COUNT
+        from fedauc.trees.intrinsics import BLOCK_SIZE, WORD_COUNT
 
         columns, column_indexes = np.unique(self.columns, return_inverse=True)
-        first_nodes = range(0, len(self), BLOCK_NODE_COUNT)
+        first_nodes = range(0, len(self), BLOCK_SIZE)
         is_new = np.ones((len(first_nodes), len(columns), BIN_COUNT), np.bool_)
         bitsets = [np.empty((0, WORD_COUNT), np.uint64)]
         for first, flags in zip(first_nodes, is_new, strict=True):
-            starts = self.starts[first:][: BLOCK_NODE_COUNT + 1]
+            starts = self.starts[first:][: BLOCK_SIZE + 1]
             (words,) = self._compute_words(starts, column_indexes, len(columns), WORD_COUNT)
             flags[:, 1:] = (words[:, 1:] != words[:, :-1]).view(np.uint64)[..., 0]
             bitsets.append(words[flags])

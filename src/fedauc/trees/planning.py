@@ -1,6 +1,6 @@
 """Selects a round's probes and their columns.
 
-Invariant: apart from the root's first segment, a request has at most `MAX_LENGTH` coordinates.
+Invariant: apart from the root's first segment, a request has at most `max_length` coordinates.
 """
 
 import numpy as np
@@ -13,12 +13,12 @@ from fedauc.trees.nodes import NO_COLUMN, unpack_masks
 from fedauc.trees.request import RoundRequest, Segments
 from fedauc.trees.state import Candidates, GrowerState
 
-MAX_LENGTH = 16_000
-NOMINAL_FRAUD_ROWS = 40_000
-NOMINAL_PROBE_COUNT = 100  # The limit at `NOMINAL_FRAUD_ROWS`.
+MAX_LENGTH = 16_000  # Of the smallest jobs.
+NOMINAL_FRAUD_ROWS = 40_000  # With fewer, the probe count follows their square root.
 MIN_PROBE_COUNT = 40
 PROBE_COLUMN_COUNT = 14
 ORDERED_CELL_COUNT = 10
+NORM_LIMIT_FACTOR = 0.8  # Of the root mean square of the rows' norms.
 LEAF_SCALE = 1.5  # A leaf's sum sets a value, so it gets less relative noise than a cell.
 SCALE_EXPONENT = 0.25
 MIN_SCALED_SHARE = 0.003
@@ -28,7 +28,8 @@ def create_request(
     state: GrowerState, histograms: NDArray[np.floating], row_counts: tuple[float, float]
 ) -> RoundRequest:
     generator, leaves = state.create_generator(0), state.leaves
-    probe_limit = round(NOMINAL_PROBE_COUNT * (row_counts[0] / NOMINAL_FRAUD_ROWS) ** 0.5)
+    rates = compute_growth_rates(row_counts[0])
+    probe_limit = round(rates.probe_count * min(row_counts[0] / NOMINAL_FRAUD_ROWS, 1) ** 0.5)
     queue_indexes = draw_order(state.queue.priorities, generator)[
         : max(probe_limit, MIN_PROBE_COUNT)
     ]
@@ -38,15 +39,16 @@ def create_request(
     widths = highs - lows + 1
     cell_counts = np.where(state.is_ordered, widths.clip(max=ORDERED_CELL_COUNT), widths)
     sizes = cell_counts + state.has_missing
-    weights = np.sqrt(state.column_totals / state.column_totals.mean()) + 0.2
-    weights = (weights + probes.column_gains / 4) / (sizes / ORDERED_CELL_COUNT).clip(1)
+    weights = (state.column_weights + probes.column_gains / 4) / (sizes / ORDERED_CELL_COUNT).clip(
+        1
+    )
     usable = np.flatnonzero(state.is_splittable)
     order = usable[draw_order(weights[:, usable], generator)]
     ends = np.take_along_axis(sizes, order, axis=1).cumsum(axis=1)
     segment_counts = np.full(len(probes), min(PROBE_COLUMN_COUNT, order.shape[1]))
-    segment_counts[0] = (ends[0] <= compute_growth_rates(row_counts[0]).root_length).sum()
-    lengths = 2 * len(leaves) + ends[np.arange(len(probes)), segment_counts - 1].cumsum()
-    probe_count = max(int((lengths <= MAX_LENGTH).sum()), 1)
+    segment_counts[0] = (ends[0] <= rates.root_length).sum()
+    lengths = len(leaves) + ends[np.arange(len(probes)), segment_counts - 1].cumsum()
+    probe_count = max(int((lengths <= rates.max_length).sum()), 1)
     probes, segment_counts = (
         probes.select_nodes(np.arange(probe_count)),
         segment_counts[:probe_count],
@@ -63,7 +65,7 @@ def create_request(
         half_tables=coefficients.tables,
         floors=coefficients.floors,
         dispersion=coefficients.dispersion,
-        norm_limit=float(np.sqrt(shares @ (coordinate_counts * scales**2))),
+        norm_limit=NORM_LIMIT_FACTOR * float(np.sqrt(shares @ (coordinate_counts * scales**2))),
         leaf_arrays=leaves.create_nodes().encode_arrays(),
         proposed_values=leaves.proposed_values,
         probe_arrays=probes.create_nodes().encode_arrays(),

@@ -3,10 +3,8 @@
 Invariant: the request alone fixes the meaning of each coordinate of the answer, which is a sum
 over rows. A row adds its coefficient `phi`, times a node's scale, to
 
-- coordinate `2 n` of each *leaf* `n` that it matches, and
+- coordinate `n` of each *leaf* `n` that it matches, and
 - one cell of each *segment* of each *probe* that it matches. A segment is a histogram of a column.
-
-Coordinate `2 n + 1` gets `phi` times the sum of the proposed values of all the row's leaves.
 """
 
 from functools import cached_property, lru_cache
@@ -46,6 +44,10 @@ class RoundRequest(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields
     segments: Segments
     fold_index: int | None = None  # If given, the sample is this fold. See `statistics.py`.
 
+    @property
+    def leaf_count(self) -> int:
+        return len(self.proposed_values)
+
     @cached_property
     def tables(self) -> NDArray[np.float32]:
         return self.half_tables.astype(np.float32)
@@ -71,7 +73,7 @@ class RoundRequest(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields
     def cell_starts(self) -> NDArray[np.uint32]:
         """The coordinate of each segment's first cell, and `length`."""
         sizes = self.segments.cell_counts.astype(np.int64) + self.segments.has_missing
-        return np.append(2 * len(self.proposed_values), sizes).cumsum().astype(np.uint32)
+        return np.append(self.leaf_count, sizes).cumsum().astype(np.uint32)
 
     @cached_property
     def cell_maps(self) -> NDArray[np.uint8]:
@@ -106,17 +108,14 @@ class RoundRequest(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields
         return float(fraud), float(legitimate)
 
     @cached_property
-    def kernel_arguments(self) -> tuple[np.ndarray, ...]:
+    def kernel_arguments(self) -> tuple[object, ...]:
         """The arguments of `kernels.add_row_terms` that all members and classes share."""
-        leaves, probes = self.leaves.compact_table, self.probes.compact_table
-        leaf_scales, probe_scales = np.split(self.scales.astype(np.float64), [len(self.leaves)])
+        scales = self.scales.astype(np.float32)
+        coordinate_counts = np.append(np.ones(self.leaf_count, np.uint16), self.segment_counts)
         return (
-            *leaves,
-            leaves.pad_values(self.proposed_values),
-            np.array([leaves.pad_values(leaf_scales**power) for power in (2, 0)]),
-            *probes,
-            probes.pad_values(self.segment_counts * probe_scales**2),
-            probe_scales,
+            self.nodes.condition_table,
+            coordinate_counts * scales**2,
+            scales,
             self.segment_starts,
             self.segments.columns.astype(np.uint32),
             self.cell_starts,
@@ -128,9 +127,8 @@ class RoundRequest(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields
         return 1 + int(np.append(self.segments.columns, self.nodes.columns).max())
 
     def list_segments(self) -> NDArray[np.uint32]:
-        """Return the first coordinate of each leaf's pair and of each segment."""
-        pairs = np.arange(0, self.cell_starts[0], 2, dtype=np.uint32)
-        return np.concatenate([pairs, self.cell_starts[:-1]])
+        """Return the coordinate of each leaf, and the first coordinate of each segment."""
+        return np.append(np.arange(self.leaf_count, dtype=np.uint32), self.cell_starts[:-1])
 
 
 def encode_request(request: RoundRequest) -> bytes:

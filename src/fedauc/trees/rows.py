@@ -43,6 +43,11 @@ class ScoredRows:
             bins = increment.bin_table.compute_bins(self.rows, self.folds)
             self.bins = np.hstack([self.bins, bins])
         self._network_weight += increment.network_weight
-        increment.add_rule_values(self.bins, self._rule_sums)
+        if len(increment.values):
+            from fedauc.trees import kernels
+
+            increment.nodes.check_columns(self.bins.shape[1])
+            table, values = increment.nodes.condition_table, increment.values.astype(np.float64)
+            kernels.add_node_values(table, values, self.bins, self._rule_sums)
         self.exact_scores = self._network_weight * self.network_scores.astype(np.float64)
         self.exact_scores += self._rule_sums

@@ -10,11 +10,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.trees.columns import BIN_COUNT, FeatureInputs, count_codes
+from fedauc.trees.columns import FeatureInputs
 from fedauc.trees.encoding import decode_value, encode_value
 from fedauc.trees.nodes import MASK_BYTES, MAX_DEPTH, NO_COLUMN, Nodes
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+MIN_LARGE_VOCABULARY_BINS = 32
 # The stage has found a gain once its total equals that of this many rounds with this gain.
 TRIAL_ROUND_COUNT, MIN_TRIAL_GAIN = 8, 0.001
 
@@ -47,6 +48,13 @@ class Candidates(msgspec.Struct, frozen=True):
         """Return a copy."""
         return type(self)(*(array[indexes] for array in msgspec.structs.astuple(self)))
 
+    def add_conditions(self, columns: NDArray[np.integer], masks: NDArray[np.uint8]) -> None:
+        """Give each node one condition. Each must have an unused one, or one on that column."""
+        depths = ((self.columns == columns[:, None]) | (self.columns == NO_COLUMN)).argmax(axis=1)
+        indexes = np.arange(len(self))
+        self.columns[indexes, depths] = columns
+        self.masks[indexes, depths] &= masks
+
     def create_nodes(self) -> Nodes:
         return Nodes.from_padded(self.columns, self.masks)
 
@@ -66,10 +74,6 @@ class Counts(msgspec.Struct):
     has_lookup_weights: bool = True  # See `FeatureSpec`.
     cell_counts: list[int] = []  # By feature. See `count_tables.py`.
 
-    def __post_init__(self) -> None:
-        """A job that 0.5.0 started has a cell for each code."""
-        self.cell_counts = self.cell_counts or list(map(count_codes, self.features))
-
 
 class GrowerState(msgspec.Struct, kw_only=True):
     format_version: int = FORMAT_VERSION
@@ -87,12 +91,18 @@ class GrowerState(msgspec.Struct, kw_only=True):
     counts: Counts | None = None
     gains: list[float] = []  # By round: see `grower.py`.
     # bool [column_count, 2, BIN_COUNT]: the sums lack the bin's rows of that class.
-    distorted_bins: np.ndarray = msgspec.field(default_factory=lambda: np.empty(0, np.bool_))
+    distorted_bins: np.ndarray
 
-    def __post_init__(self) -> None:
-        """0.5.0 stored no bins, so all bins of its biased columns are tested again."""
-        if self.distorted_bins.ndim == 1:
-            self.distorted_bins = np.tile(self.is_biased[:, None, None], (1, 2, BIN_COUNT))
+    @property
+    def has_many_values(self) -> NDArray[np.bool_]:
+        """By column: whether its bins are the single values of a large vocabulary."""
+        is_large = self.last_bins > MIN_LARGE_VOCABULARY_BINS
+        return np.asarray(is_large & self.is_splittable & ~self.is_ordered)
+
+    @property
+    def column_weights(self) -> NDArray[np.float64]:
+        """By column: how much of the search its earlier gains deserve."""
+        return np.asarray(np.sqrt(self.column_totals / self.column_totals.mean()) + 0.2)
 
     def has_found_gain(self) -> bool:
         return sum(self.gains) >= TRIAL_ROUND_COUNT * MIN_TRIAL_GAIN

@@ -17,10 +17,12 @@ def compute_mean_vector(
     class_index: int,
     generator: np.random.Generator,
     row_weights: FloatArray | None = None,
+    row_factors: FloatArray | None = None,
 ) -> FloatArray:
     """Return an unbiased estimate of the mean of the rows' terms, or zeros without rows.
 
-    If given, `row_weights` receives the clipped `phi` of each sampled row.
+    If given, `row_weights` receives the clipped `phi` of each sampled row. `row_factors`, which
+    must be at most 1, multiply it.
     """
     from fedauc.trees import kernels
 
@@ -29,25 +31,18 @@ def compute_mean_vector(
             f"the request reads {request.column_count} columns, but the applied increments "
             f"have {rows.bins.shape[1]}"
         )
-    sums, is_sampled = np.zeros(request.length), np.empty(0, np.bool_)
-    if request.fold_index is not None:
+    sums, floor = np.zeros(request.length), request.floors[class_index]
+    if request.fold_index is None:
+        table = request.tables[class_index]
+        indexes, weights = kernels.sample_rows(rows.exact_scores, table, floor, generator.random())
+    else:
         folds = compute_folds(rows.rows) if rows.folds is None else rows.folds
-        is_sampled = folds == request.fold_index
-    leaf_count = len(request.proposed_values)
-    leaf_sums = np.zeros((2, request.leaves.compact_table.padded_count))
-    kernels.add_row_terms(
-        sums,
-        leaf_sums,
-        np.empty(0, np.float32) if row_weights is None else row_weights,
-        rows.bins,
-        rows.exact_scores,
-        request.tables[class_index],
-        request.floors[class_index],
-        generator.random(),
-        is_sampled,
-        request.norm_limit,
-        *request.kernel_arguments,
-    )
-    sums[: 2 * leaf_count : 2] = leaf_sums[0, :leaf_count] * request.scales[:leaf_count]
-    sums[1 : 2 * leaf_count : 2] = leaf_sums[1, :leaf_count]
+        indexes = np.flatnonzero(folds == request.fold_index)
+        weights = np.full(len(indexes), floor, np.float32)
+    if row_factors is not None:
+        weights *= row_factors[indexes]
+    arguments = request.norm_limit, *request.kernel_arguments
+    kernels.add_row_terms(sums, rows.bins, indexes, weights, *arguments)
+    if row_weights is not None:
+        row_weights[indexes] = weights
     return np.multiply(sums, 1 / max(len(rows), 1), dtype=np.float32)

@@ -1,8 +1,10 @@
 """The rounds that count a large vocabulary include slow members, and those that return soon."""
 
 from itertools import islice, pairwise
+from statistics import fmean
 
 import pytest
+from msgspec.structs import replace
 
 from fedauc.training.contract.boosting_broadcast import decode_boosting_broadcast
 from fedauc.trees.columns import FOLD_COUNT
@@ -43,9 +45,13 @@ def list_opened_folds(rounds):
 
 def test_member_that_misses_the_counting_rounds_keeps_its_merchants(consortium):
     outages = {0: range(NETWORK_ROUND_COUNT, NETWORK_ROUND_COUNT + 3)}
-    *_, complete = run_rounds(consortium, SETTINGS, evaluation_interval=100)
-    *_, interrupted = run_rounds(consortium, SETTINGS, outages=outages, evaluation_interval=100)
-    assert interrupted.metrics.auc >= complete.metrics.auc - 0.005
+    losses = []
+    for seed in range(3):  # One pair's difference has a standard deviation of 0.004.
+        arguments = consortium, replace(SETTINGS, seed=seed)
+        *_, complete = run_rounds(*arguments, evaluation_interval=100)
+        *_, interrupted = run_rounds(*arguments, outages=outages, evaluation_interval=100)
+        losses.append(complete.metrics.auc - interrupted.metrics.auc)
+    assert fmean(losses) <= 0.005
 
 
 @pytest.mark.parametrize("length", [1, 5])

@@ -32,7 +32,7 @@ class LeafReversal(HistogramAttack):
 
     def compute_offsets(self, view: HistogramView) -> NDArray[np.float64]:
         offsets, values = np.zeros(view.request.length), view.request.proposed_values
-        offsets[: 2 * len(values) : 2] = -np.sign(values)
+        offsets[: len(values)] = -np.sign(values)
         return offsets
 
 
@@ -43,7 +43,7 @@ class LeafNoise(AnyStageAttack):
 
     def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         if isinstance(view, HistogramView):
-            end = 2 * len(view.request.proposed_values)
+            end = view.request.leaf_count
             update.gradients[:, :end] += self.strength * view.isotropic_noise[:, :end]
 
 
@@ -54,7 +54,7 @@ class LeafSpike(HistogramAttack):
         offsets, values = np.zeros(view.request.length), view.request.proposed_values
         if len(values):
             index = view.create_generator().integers(len(values))
-            offsets[2 * index] = np.sign(values[index]) * len(values) ** 0.5
+            offsets[index] = np.sign(values[index]) * len(values) ** 0.5
         return offsets
 
 

@@ -18,7 +18,6 @@ from fedauc.screening.interface import CELLS, LEAVES, MASS_INDEX, SUPPORT, VECTO
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.rows import ScoredRows
 
-OVERLAP_VARIANCE_SHARE = 0.2  # Of a leaf vector's product. The leaves' sums have the rest.
 MIN_CELL_SHARE = 0.002  # Of a class's mass. The step rows cannot measure a smaller cell.
 MIN_MISMATCH_Z_SCORE = 2.0  # In the step rows' standard errors.
 MISMATCH_FACTOR = 2.0  # Of the z-score beyond that, in a leaf's tolerated error.
@@ -33,27 +32,25 @@ def create_histogram_vectors(
 ) -> FloatArray:
     """Return [VECTOR_COUNT + 1, request.length]. `generator` must be secret."""
     values, scales = request.proposed_values.astype(np.float64), request.scales.astype(np.float64)
-    end, probe_starts = 2 * len(values), request.cell_starts[request.segment_starts]
+    end, probe_starts = len(values), request.cell_starts[request.segment_starts]
     class_means = step_means / compute_class_masses(request, step_means)[:, None]
     means = class_means.mean(axis=0)
     leaf_scales, cell_scales = scales[: len(values)], scales[len(values) :]
     cell_scales = cell_scales.repeat(np.diff(probe_starts))
-    leaf_shares = means[:end:2] / leaf_scales + MIN_CELL_SHARE
+    leaf_shares = means[:end] / leaf_scales + MIN_CELL_SHARE
     step_variance = leaf_shares @ values**2 + 1e-3
-    squared_steps = np.square(means[1:end:2] / leaf_shares) + step_variance
     cell_variances = cell_scales**2 * (means[end:] / cell_scales + MIN_CELL_SHARE)
     vectors = np.zeros((VECTOR_COUNT + 1, request.length), np.float32)
     for block, variances in (
         (vectors[CELLS, end:], cell_variances),
-        (vectors[LEAVES, :end:2], leaf_scales**2 * leaf_shares / (1 - OVERLAP_VARIANCE_SHARE)),
-        (vectors[LEAVES, 1:end:2], squared_steps * leaf_shares / OVERLAP_VARIANCE_SHARE),
+        (vectors[LEAVES, :end], leaf_scales**2 * leaf_shares),
     ):
         block[:] = generator.standard_normal(block.shape) / np.sqrt(len(variances) * variances)
-    mismatches = _estimate_mismatches(values, class_means[:, :end:2] / leaf_scales)
+    mismatches = _estimate_mismatches(values, class_means[:, :end] / leaf_scales)
     z_scores = mismatches / (support_error * leaf_shares**0.5)
     excesses = MISMATCH_FACTOR * (z_scores - MIN_MISMATCH_Z_SCORE).clip(0)
-    vectors[LEAVES, :end] /= np.hypot(1, excesses).repeat(2)
-    vectors[SUPPORT, :end:2] = values / leaf_scales / step_variance**0.5
+    vectors[LEAVES, :end] /= np.hypot(1, excesses)
+    vectors[SUPPORT, :end] = values / leaf_scales / step_variance**0.5
     # The step divides each class by this mean over the root's segments.
     vectors[MASS_INDEX, end : probe_starts[1]] = 1 / request.segment_counts[0]
     return vectors
