@@ -14,6 +14,7 @@ from fedauc.errors import FedaucError
 from fedauc.evaluation.result import EvaluationResult
 from fedauc.member.approval import Review, approve_candidate, review_candidate, roll_back_model
 from fedauc.member.consent import extend_consent
+from fedauc.member.drift import DriftReport, measure_drift
 from fedauc.member.trained_rows import TrainedRowNotes
 from fedauc.protocol.audit import AuditEvent
 from fedauc.protocol.job import JobSpec
@@ -38,6 +39,7 @@ __all__ = [
     "Cluster",
     "Comparison",
     "CsvSettings",
+    "DriftReport",
     "Evaluation",
     "EvaluationResult",
     "FedaucError",
@@ -67,6 +69,7 @@ __all__ = [
     "export_onnx",
     "extend_consent",
     "load_model",
+    "measure_drift",
     "predict_table",
     "review_candidate",
     "roll_back_model",

@@ -1,7 +1,7 @@
 """Only `approve` and `rollback` change the model of a member that requires approval."""
 
 import random
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -9,13 +9,11 @@ import pytest
 
 from fedauc.api import FedaucError, approve_candidate, load_model, review_candidate, roll_back_model
 from fedauc.deployment.config import load_member_config, save_config
-from fedauc.deployment.provisioning import enroll_members
 from fedauc.files import hold_directory_lock
 from fedauc.member.approval import MAX_REPLACED_COUNT, REPLACED_DIRECTORY
 from fedauc.member.promoted_model import CANDIDATE_FILE, MODEL_FILE, ModelFiles, PromotionFollower
 from fedauc.protocol.promoted_model import ServedModel
-from tests.coordinator.support import create_replica
-from tests.member.support import create_message
+from tests.member.support import create_member_directory, create_message
 from tests.rounds.harness import System
 
 
@@ -33,13 +31,8 @@ def model():
 
 class Bank:
     def __init__(self, root, model):
-        with ExitStack() as stack:
-            create_replica(root, stack)
-        enroll_members(root, [("bank", (10, 10))])
-        self.directory, self._model = root / "members" / "bank", model
-        config = load_member_config(self.directory)
-        config.data, config.require_approval = "absent", True
-        save_config(config)
+        self.directory = create_member_directory(root, data="absent", require_approval=True)
+        self._model = model
         self.restart_member()
 
     def restart_member(self):
@@ -64,7 +57,7 @@ class Bank:
 
 @pytest.fixture
 def bank(tmp_path, model):
-    return Bank(tmp_path / "deployment", model)
+    return Bank(tmp_path, model)
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -1,4 +1,4 @@
-"""`fedauc member`."""
+"""`fedauc member` and `fedauc drift`."""
 
 import os
 import traceback
@@ -7,11 +7,14 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from fedauc.cli import options
 from fedauc.cli.options import MemberData, MemberDirectory, print_error
-from fedauc.errors import FedaucError
+from fedauc.errors import FedaucError, escape_text
 
 if TYPE_CHECKING:
     from fedauc.deployment.config import MemberConfig
+
+MAX_PRINTED_COLUMN_COUNT = 10
 
 
 def run_member(
@@ -77,14 +80,40 @@ def run_member(
 
 
 async def _run_members(configs: "list[MemberConfig]") -> None:
+    from fedauc.member.drift import DriftMonitor
     from fedauc.member.member import Member
     from fedauc.process import run_concurrently
 
-    members, config = list(map(Member, configs)), configs[0]
-    services = [member.run() for member in members]
+    monitors, config = [DriftMonitor(Member(item)) for item in configs], configs[0]
+    services = [service.run() for item in monitors for service in (item.member, item)]
     if config.health_port:
         from fedauc.member.health import HealthServer
 
         host = config.health_host or "127.0.0.1"
-        services.append(HealthServer(members).run(host, config.health_port))
+        services.append(HealthServer(monitors).run(host, config.health_port))
     await run_concurrently(*services)
+
+
+def show_drift(
+    directory: MemberDirectory,
+    data: MemberData = None,
+    model: options.MemberModelName = None,
+    is_json_output: options.JsonOutput = False,
+) -> None:
+    """Compare each of a member's files with its typical one. Exits with 1 if the newest differs."""
+    from fedauc.member.drift import describe_finding, measure_drift
+
+    report = measure_drift(directory, data, model_name=model)
+    if is_json_output:
+        options.print_json(report)
+    else:
+        drifts = sorted(report.column_drifts.items(), key=lambda item: -item[1])
+        rows: list[list[object]] = [[name, f"{drift:.2f}"] for name, drift in drifts]
+        names = [f"largest of {len(rows)} columns", "drift of the newest rows"]
+        options.print_table(names, rows[:MAX_PRINTED_COLUMN_COUNT])
+        rates = report.alert_rate, report.typical_alert_rate
+        if None not in rates:
+            print("\nalert rate at the threshold for 1%: {:.2%}, typically {:.2%}".format(*rates))
+        lines = list(map(describe_finding, report.findings)) or ["no file has drifted"]
+        print("", *map(escape_text, lines), sep="\n")
+    raise typer.Exit(any(finding.is_current for finding in report.findings))

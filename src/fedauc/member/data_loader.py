@@ -240,6 +240,10 @@ class DataLoader:
             yield
             pa.default_memory_pool().release_unused()
 
+    def list_entries(self) -> list[CacheEntry]:
+        with self._cache_lock:
+            return list(self._cache.entries.values())
+
     def is_current(self, checked: CheckedRows) -> bool:
         """Whether the consent and the files are unchanged since `load_rows` returned `checked`."""
         revisions = read_revisions(scan_source(self.source).files)

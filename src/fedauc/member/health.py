@@ -1,4 +1,4 @@
-"""A member's health endpoints need no password, so they reveal nothing about its rows."""
+"""A member's health endpoints need no password, so they reveal no cell value and no row count."""
 
 import asyncio
 from collections.abc import Iterator, Sequence
@@ -7,13 +7,16 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 
+from fedauc.member.drift import ALERTS, DriftMonitor, DriftReport
 from fedauc.member.member import Member
+
+_Sample = tuple[str, str, float, dict[str, str]]  # The name, description, value and labels.
 
 
 class HealthServer:
-    def __init__(self, members: Sequence[Member]) -> None:
-        """`members` has one item for each model."""
-        self._members = members
+    def __init__(self, monitors: Sequence[DriftMonitor]) -> None:
+        """`monitors` has one item for each model."""
+        self._monitors = monitors
 
     async def run(self, host: str, port: int) -> None:
         application = web.Application()
@@ -30,17 +33,19 @@ class HealthServer:
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
         families: dict[str, GaugeMetricFamily] = {}
-        for member in self._members:
-            for name, description, value in _list_gauges(member):
-                family = GaugeMetricFamily(f"fedauc_member_{name}", description, labels=["model"])
-                families.setdefault(name, family).add_metric([member.config.model_name], value)
+        for monitor in self._monitors:
+            samples: list[_Sample] = [(*gauge, {}) for gauge in _list_gauges(monitor.member)]
+            for name, description, value, labels in [*samples, *_list_drifts(monitor.report)]:
+                family = GaugeMetricFamily(name := f"fedauc_member_{name}", description)
+                labels = {"model": monitor.member.config.model_name} | labels
+                families.setdefault(name, family).add_sample(name, labels, value)
         yield from families.values()
 
     async def _get_health(self, request: web.Request) -> web.Response:
         return web.Response(text="alive\n")
 
     async def _get_readiness(self, request: web.Request) -> web.Response:
-        if all(map(_is_ready, self._members)):
+        if all(_is_ready(monitor.member) for monitor in self._monitors):
             return web.Response(text="ready\n")
         return web.Response(status=503, text="not ready\n")
 
@@ -51,6 +56,18 @@ class HealthServer:
 
 def _is_ready(member: Member) -> bool:
     return member.is_prepared and member.session.leader_id is not None
+
+
+def _list_drifts(report: DriftReport) -> Iterator[_Sample]:
+    counts = {finding.column: len(finding.locations) for finding in report.findings}
+    for column, drift in report.column_drifts.items():
+        labels = {"column": column}
+        yield "column_drift", "The newest file's distance from the typical one.", drift, labels
+        yield "column_drift_files", "Files in which it has drifted.", counts.get(column, 0), labels
+    if report.alert_rate is not None and report.typical_alert_rate is not None:
+        yield "alert_rate", "In the newest file, at the threshold for 1%.", report.alert_rate, {}
+        yield "typical_alert_rate", "The median of the files.", report.typical_alert_rate, {}
+        yield "alert_drift_files", "Files in which it has drifted.", counts.get(ALERTS, 0), {}
 
 
 def _list_gauges(member: Member) -> list[tuple[str, str, float]]:

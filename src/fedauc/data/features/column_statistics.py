@@ -198,20 +198,33 @@ def _compare_scales(
             yield index, column, "scale", Shift(1, text, direction, False)
 
 
+def measure_distances(values: Values, baseline: Values) -> Values:
+    """Return [profile, column]: a lower bound of the share of the rows that have changed."""
+    changes = np.nan_to_num(np.abs(values[..., :DISTINCT] - baseline[:, :DISTINCT])).max(axis=-1)
+    shares = 1 - np.fmax(values[..., MISSING], baseline[:, MISSING])  # Of the compared rows.
+    distances = np.maximum(*_bound_distances(values, baseline).values())
+    return np.asarray(np.fmax(changes, shares * distances))
+
+
+def _bound_distances(values: Values, baseline: Values) -> dict[int, Values]:
+    """By direction. If quantile i is below the other's quantile j, it is over (i - j) / 16."""
+    quantiles = np.ascontiguousarray(np.moveaxis(values[..., QUANTILES], -1, 0))
+    expected = np.ascontiguousarray(baseline[:, QUANTILES].T)[:, None]
+    ranks, distances = np.arange(1, QUANTILE_COUNT + 1, dtype=np.int8)[:, None, None], {}
+    for direction, lower, higher in (1, expected, quantiles), (-1, quantiles, expected):
+        higher_counts = (higher[:, None] > lower).sum(axis=0, dtype=np.int8)
+        distances[direction] = (ranks + higher_counts).max(axis=0) / QUANTILE_COUNT - 1
+    return distances
+
+
 def _compare_distributions(
     values: Values, baseline: Values, tolerances: Values
 ) -> Iterator[_IndexedShift]:
-    """If quantile i is below the baseline's quantile j, the distance is over (i - j) / 16."""
-    quantiles = np.ascontiguousarray(np.moveaxis(values[..., QUANTILES], -1, 0))
-    expected = np.ascontiguousarray(baseline[:, QUANTILES].T)[:, None]
     missing_shares = np.maximum(values[..., MISSING], baseline[:, MISSING])
     limits = np.maximum(MIN_DISTANCE, tolerances / (2 * np.sqrt(1 - missing_shares)))
     is_numeric = ~np.isnan(baseline[:, ZERO])
     is_comparable = np.isnan(values[..., ZERO]) != is_numeric
-    ranks = np.arange(1, QUANTILE_COUNT + 1, dtype=np.int8)[:, None, None]
-    for direction, lower, higher in (1, expected, quantiles), (-1, quantiles, expected):
-        higher_counts = (higher[:, None] > lower).sum(axis=0, dtype=np.int8)
-        distances = (ranks + higher_counts).max(axis=0) / QUANTILE_COUNT - 1
+    for direction, distances in _bound_distances(values, baseline).items():
         for index, column in np.argwhere(is_comparable & (distances >= limits)).tolist():
             distance, pair = (
                 distances.item(index, column),
