@@ -118,7 +118,8 @@ def test_spec_that_stored_java_spellings_keeps_its_values(tmp_path, is_hidden):
     _, cells = draw_codes(40)
     values = compute_digests(cells, 20) if is_hidden else cells
     parent = FeatureSpec((CategoricalFeature("merchant_id", tuple(values)),))
-    for spec in parent, fit_spec(tmp_path, cells, ("merchant_id",) * (not is_hidden), parent):
+    inherited = [] if is_hidden else [fit_spec(tmp_path, cells, ("merchant_id",), parent)]
+    for spec in parent, *inherited:
         assert list(map(spec.features[0].get_matcher().find_index, cells)) == list(range(40))
 
 

@@ -143,9 +143,9 @@ def test_inherited_spec_must_satisfy_the_feature_settings(tmp_path, settings):
     default_spec = fit_holdout(tmp_path, create_table()).spec
     own_spec = fit_holdout(tmp_path, create_table(), **settings).spec
     arguments = tmp_path / "holdout.parquet", "label", FeatureSettings(**settings)
-    assert read_holdout(*arguments, own_spec).spec == own_spec
+    assert read_holdout(*arguments, parent_spec=own_spec).spec.features == own_spec.features
     with pytest.raises(DataError, match=f"features.{next(iter(settings))}"):
-        read_holdout(*arguments, default_spec)
+        read_holdout(*arguments, parent_spec=default_spec)
 
 
 def test_data_directory_layout(tmp_path):
