@@ -16,6 +16,7 @@ class Preset(StrEnum):
     CARD_WINDOW = "card_window"
     INSTANT_SCAMS = "instant_scams"
     BANK_PILOT = "bank_pilot"
+    MERCHANT_ATTACKS = "merchant_attacks"
 
 
 def write_synthetic_data(
@@ -25,8 +26,7 @@ def write_synthetic_data(
         typer.Option(
             help="`regional` adds categorical columns that identify members. `cards` writes one "
             "directory per day, with merchants, drift, late labels and changing members. "
-            "`card_window`, `instant_scams` and `bank_pilot` have weeks of payments, and a test "
-            "table."
+            "The presets after it have weeks of payments, and a test table."
         ),
     ] = Preset.MIXED,
     members: Annotated[
@@ -50,7 +50,7 @@ def write_synthetic_data(
         int | None, typer.Option(help=f"Days of the `cards` preset. Default: {DEFAULT_DAY_COUNT}.")
     ] = None,
 ) -> None:
-    """Write a synthetic consortium: one Parquet file per member and a held-out table."""
+    """Write a synthetic consortium: each member's Parquet files and a held-out table."""
     from dataclasses import replace
 
     from fedauc.data.synthetic.days import HOLDOUT_ROW_COUNTS, write_days

@@ -29,7 +29,8 @@ def write_preset(directory, preset, **changes):
 
 
 @pytest.mark.parametrize(
-    ("preset", "feature_count"), [("card_window", 70), ("instant_scams", 42), ("bank_pilot", 13)]
+    ("preset", "feature_count"),
+    [("card_window", 70), ("instant_scams", 42), ("bank_pilot", 13), ("merchant_attacks", 70)],
 )
 def test_tables_match_the_settings_and_the_manifest(tmp_path, preset, feature_count):
     tables = write_preset(tmp_path, preset)
@@ -65,6 +66,14 @@ def test_instant_scams_is_evaluated_on_later_days(tmp_path):
         table["event_time"].to_numpy() for table in write_preset(tmp_path, "instant_scams")
     )
     assert members.max() < holdout.min() and holdout.max() < test.min()
+
+
+def test_merchant_attacks_has_late_labels_and_an_older_held_out_table(tmp_path):
+    tables = write_preset(tmp_path, "merchant_attacks", row_count=40_000)
+    members, holdout, test = (table["event_time"].to_numpy().astype("M8[D]") for table in tables)
+    assert holdout.max() + 7 == members.max() == test.min() - 1
+    fraud_counts = np.unique_counts(members[tables[0]["label"].to_numpy() == 1]).counts
+    assert fraud_counts[-1] < fraud_counts[-7] / 3 < fraud_counts[:7].mean() / 3
 
 
 def test_other_test_table_is_never_replaced(tmp_path):

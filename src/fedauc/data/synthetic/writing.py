@@ -35,7 +35,9 @@ _MARKER_NAME = ".fedauc-synth"
 # `simulate` refuses a directory without a held-out table, so that is deleted first and moved last.
 _OUTPUT_PATTERNS = ("holdout.*", "holdout", "members", MANIFEST_NAME)
 
-PresetName = Literal["mixed", "regional", "cards", "card_window", "instant_scams", "bank_pilot"]
+PresetName = Literal[
+    "mixed", "regional", "cards", "card_window", "instant_scams", "bank_pilot", "merchant_attacks"
+]
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,4 +1,4 @@
-"""The presets with weeks of payments: `card_window`, `instant_scams` and `bank_pilot`.
+"""The presets with weeks of payments, such as `card_window`.
 
     workload                  the parameters that define a preset
     profiles, population      its fraud patterns, legitimate segments, banks and counterparties

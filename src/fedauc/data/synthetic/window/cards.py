@@ -1,4 +1,6 @@
-"""`card_window`: 30 days of card payments with 70 features."""
+"""`card_window` and `merchant_attacks`: weeks of card payments with 70 features."""
+
+from dataclasses import replace
 
 import numpy as np
 
@@ -234,6 +236,23 @@ WORKLOAD = Workload(
     false_claim_rate=0.06,
     unreported_rate=0.0003,
 )
+ATTACK_WORKLOAD = replace(
+    WORKLOAD,
+    seed=418_207,
+    member_count=60,
+    investigation_unit_count=3,
+    fraud_row_count=300_000,
+    legitimate_row_count=2_000_000,
+    member_days=range(0, 42),
+    holdout_days=range(21, 35),
+    test_days=range(42, 43),
+    counterparty_count=400_000,
+    pattern_width=0.6,
+    attack_count=400,
+    attack_share=0.25,
+    mean_label_delay_days=6,
+    sampling_deviation=0.5,
+)
 
 
 def compute_card_amount(rows: RowSampler) -> Array:
@@ -322,7 +341,8 @@ def build_columns(rows: RowSampler) -> Columns:
         "amount": encode_number(amount, decimals=2),
         "channel": encode_text(CARD_CHANNELS, channel),
         "merchant_id": encode_text(
-            build_vocabulary("m", 300_000), merchants.identifier[rows.counterparty]
+            build_vocabulary("m", len(merchants.identifier)),
+            merchants.identifier[rows.counterparty],
         ),
         "merchant_category": encode_text(build_vocabulary("mcc", 240), rows.category),
         "merchant_country": encode_text(build_vocabulary("c", COUNTRY_COUNT), country),

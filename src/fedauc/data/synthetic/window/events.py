@@ -5,9 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedauc.data.synthetic.window.arrays import (
-    Array,
-)
+from fedauc.data.synthetic.window.arrays import Array, normalize_weights
 from fedauc.data.synthetic.window.population import Population
 from fedauc.data.synthetic.window.workload import (
     REGION_COUNT,
@@ -44,9 +42,22 @@ def sample_table_events(
     workload = population.workload
     generator = np.random.default_rng([workload.seed, 1, kind, seed])
     days = (workload.member_days, workload.holdout_days, workload.test_days)[kind]
-    fraud = _sample_class_events(population, generator, 1, row_counts[0], np.array(days))
+    day_array, has_delay = np.array(days), workload.mean_label_delay_days and kind != TableKind.TEST
+    fraud_days = day_array
+    if has_delay:  # Unreported fraud is as rare among the sampled legitimate rows as usual.
+        maturities = -np.expm1(
+            (day_array + 0.5 - workload.member_days.stop) / workload.mean_label_delay_days
+        )
+        fraud_days = np.repeat(day_array, (1000 * maturities).astype(int))
+    fraud = _sample_class_events(population, generator, 1, row_counts[0], fraud_days)
+    if kind is TableKind.MEMBERS and workload.sampling_deviation:
+        shares = population.banks.shares
+        rates = generator.lognormal(0, workload.sampling_deviation, len(shares[0]))
+        banks = population.banks._replace(shares=[normalize_weights(shares[0] * rates), shares[1]])
+        population = population._replace(banks=banks)
     # Legitimate days follow the fraud days' histogram, so the time does not predict the label.
-    legitimate = _sample_class_events(population, generator, 0, row_counts[1], fraud.day)
+    legitimate_days = day_array if has_delay else fraud.day
+    legitimate = _sample_class_events(population, generator, 0, row_counts[1], legitimate_days)
     events = Events(*map(np.concatenate, zip(fraud, legitimate, strict=True)))
     order = np.lexsort((events.identifier, events.day, events.member * (kind is TableKind.MEMBERS)))
     serial_numbers = (generator.permutation(len(order)) * 4 + kind).astype(np.uint64)

@@ -27,6 +27,8 @@ from fedauc.data.synthetic.window.workload import (
 )
 
 LEGITIMATE_SHIFT_MULTIPLIER = 0.55
+ATTACK_SHIFT_MULTIPLIER, ATTACK_POOL_AFFINITY = 0.4, 0.9
+ATTACK_DAY_RANGE, ATTACK_POOL_SIZE_RANGE = (3, 15), (2, 7)
 
 
 class Preference(NamedTuple):
@@ -48,6 +50,7 @@ class Profiles:
     factor_loading: Array
     drift: Array
     has_bursts: Array
+    attack_days: Array  # The first day, and the day after the last. Both are 0 for other profiles.
     channel: Preference
     categories: Array
     category_affinity: Array
@@ -89,6 +92,11 @@ def build_profiles(workload: Workload, generator: np.random.Generator) -> Profil
         values = sample_zipf(generator, value_count, (2, count)).max(axis=0)
         return Preference(values, sample_affinity(probability))
 
+    is_attack = index >= count - workload.attack_count
+    attack_generator = np.random.default_rng([workload.seed, 3])
+    first_day = attack_generator.integers(-ATTACK_DAY_RANGE[1], workload.test_days.stop, count)
+    end_day = first_day + attack_generator.integers(*ATTACK_DAY_RANGE, count)
+    attack_days = np.stack([first_day, end_day], axis=1) * is_attack[:, None]
     weight = np.zeros(count)
     for value, family in enumerate(families):
         for label, share in enumerate((family.legitimate_share, family.fraud_share)):
@@ -107,7 +115,14 @@ def build_profiles(workload: Workload, generator: np.random.Generator) -> Profil
         * np.where(is_ordinary, 0.6, 1.0)[:, None]
         * generator.normal(0, workload.profile_deviation, shape)
     )
-    cumulative_shares = _sample_cumulative_shares(workload, weight, is_fraud, generator)
+    mean[is_attack] *= ATTACK_SHIFT_MULTIPLIER
+    attack_weight = attack_generator.lognormal(0, 0.7, count) * is_attack
+    active_weight = attack_weight @ np.diff(attack_days)[:, 0] / (np.ptp(first_day) + 1)
+    weight[is_attack] = attack_weight[is_attack] * workload.attack_share / active_weight
+    cumulative_shares = _sample_cumulative_shares(
+        workload, weight, is_fraud, attack_days, generator
+    )
+    widths = np.where(is_fraud & ~is_attack, workload.pattern_width, 1)[:, None]
     drift = generator.normal(0, workload.drift_deviation, shape)
     # Fraud patterns also drift towards ordinary traffic, which models evasion.
     drift = np.where(is_fraud[:, None], drift - 0.4 * workload.drift_deviation * mean, 0.3 * drift)
@@ -115,12 +130,13 @@ def build_profiles(workload: Workload, generator: np.random.Generator) -> Profil
         count=count,
         cumulative_shares=cumulative_shares,
         mean=mean.astype(np.float32),
-        deviation=(generator.uniform(0.55, 1.05, shape) + 0.1 * is_ordinary[:, None]).astype(
-            np.float32
-        ),
+        deviation=(
+            widths * generator.uniform(0.55, 1.05, shape) + 0.1 * is_ordinary[:, None]
+        ).astype(np.float32),
         factor_loading=generator.normal(0, 0.3, shape).astype(np.float32),
         drift=drift.astype(np.float32),
         has_bursts=get_family_values("has_bursts"),
+        attack_days=attack_days,
         channel=Preference(
             get_family_values("channel"),
             np.where(is_ordinary, 0, generator.uniform(0.6, 0.98, count)),
@@ -128,8 +144,12 @@ def build_profiles(workload: Workload, generator: np.random.Generator) -> Profil
         categories=sample_zipf(generator, workload.category_count, (count, 3)),
         category_affinity=generator.uniform(0.2, 0.85, count),
         pool_start=generator.integers(0, workload.counterparty_count, count),
-        pool_size=3 + sample_zipf(generator, 200, count),
-        pool_affinity=sample_affinity(0.35),
+        pool_size=np.where(
+            is_attack,
+            attack_generator.integers(*ATTACK_POOL_SIZE_RANGE, count),
+            3 + sample_zipf(generator, 200, count),
+        ),
+        pool_affinity=np.where(is_attack, ATTACK_POOL_AFFINITY, sample_affinity(0.35)),
         country=sample_preference(COUNTRY_COUNT, 0.6),
         device=sample_preference(DEVICE_COUNT, 0.3),
         domain=sample_preference(DOMAIN_COUNT, 0.35),
@@ -149,7 +169,11 @@ def build_profiles(workload: Workload, generator: np.random.Generator) -> Profil
 
 
 def _sample_cumulative_shares(
-    workload: Workload, weight: Array, is_fraud: Array, generator: np.random.Generator
+    workload: Workload,
+    weight: Array,
+    is_fraud: Array,
+    attack_days: Array,
+    generator: np.random.Generator,
 ) -> Array:
     """Return one cumulative distribution over the profiles for each class, day and region.
 
@@ -163,6 +187,8 @@ def _sample_cumulative_shares(
         is_fraud, 1, 0.2
     )
     activity = np.where(is_campaign, 3 * np.exp(-0.5 * ((days - peak_day) / duration_days) ** 2), 1)
+    is_active = (attack_days[:, 0] <= days) & (days < attack_days[:, 1])
+    activity = np.where(attack_days.any(axis=1), is_active, activity)
     regional_weight = generator.gamma(np.where(is_fraud, 0.35, 3.0), 1, (REGION_COUNT, count))
     weights = weight * activity[:, None, :] * regional_weight / regional_weight.mean(axis=0)
     cumulative = np.stack([normalize_weights(weights * (is_fraud == label)) for label in (0, 1)])

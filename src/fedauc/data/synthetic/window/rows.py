@@ -101,9 +101,14 @@ class RowSampler:
         rank = np.minimum(((size + 1.0) ** quantile).astype(int), size) - 1
         pool_generation = (self.day + profile) // workload.counterparty_lifetime_days
         pool_index = self.sample_index(profiles.pool_size[profile]) + 211 * pool_generation
+        pooled = (profiles.pool_start[profile] + 7_919 * pool_index) % workload.counterparty_count
+        # Nearly all of those are tiny, but an attack's have any size.
+        start = counterparties.category_start[pool_category := counterparties.category[pooled]]
+        pool_size = counterparties.category_size[pool_category]
+        attacked = start + ((pool_size + 1.0) ** ((pooled - start) / pool_size)).astype(int) - 1
         counterparty: Array = np.where(
             self.sample_mask(profiles.pool_affinity[profile]),
-            (profiles.pool_start[profile] + 7_919 * pool_index) % workload.counterparty_count,
+            np.where(profiles.attack_days[profile].any(axis=1), attacked, pooled),
             counterparties.category_start[category] + rank,
         )
         return counterparty

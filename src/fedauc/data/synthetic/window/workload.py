@@ -80,3 +80,10 @@ class Workload:
     counterparty_lifetime_days: int = 10_000
     fraud_shift_multiplier: float = 1.45
     member_size_exponent: float = 1.2
+    pattern_width: float = 1  # Multiplies the standard deviations of the fraud patterns.
+    # Attacks are the last patterns. Each uses a few counterparties for a few days.
+    attack_count: int = 0
+    attack_share: float = 0  # About that of the fraud rows.
+    # Of an exponential distribution. With a delay, members have one file per day.
+    mean_label_delay_days: float = 0
+    sampling_deviation: float = 0  # Of the logarithm of a bank's sampled share of legitimate rows.

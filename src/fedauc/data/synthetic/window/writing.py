@@ -1,7 +1,7 @@
 """Writes a window preset. Each file has its own random stream, so threads change no output."""
 
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from pathlib import Path
@@ -47,6 +47,7 @@ WINDOW_PRESETS = {
     "card_window": WindowPreset(cards.WORKLOAD, cards.build_columns),
     "instant_scams": WindowPreset(transfers.WORKLOAD, transfers.build_columns),
     "bank_pilot": WindowPreset(pilot.WORKLOAD, pilot.build_columns),
+    "merchant_attacks": WindowPreset(cards.ATTACK_WORKLOAD, cards.build_columns),
 }
 
 
@@ -77,7 +78,7 @@ def write_window(
             "holdout.parquet": sample_table_events(
                 population, TableKind.HOLDOUT, settings.holdout_row_counts, settings.seed
             ),
-            **{f"members/{name}.parquet": events for name, events in members.items()},
+            **dict(_list_member_files(members, bool(population.workload.mean_label_delay_days))),
         }
 
         def write_file(index: int, name: str) -> None:
@@ -99,6 +100,16 @@ def _sample_member_events(population: Population, settings: SyntheticSettings) -
         f"member_{number:04d}": events.select_rows(slice(offsets[index], offsets[index + 1]))
         for index, number in enumerate(population.member_numbers)
     }
+
+
+def _list_member_files(members: dict[str, Events], is_daily: bool) -> Iterator[tuple[str, Events]]:
+    for name, events in members.items():
+        if not (is_daily and len(events.day)):
+            yield f"members/{name}.parquet", events
+            continue
+        for day in np.unique(events.day).tolist():
+            date = np.datetime64(START_EPOCH_SECONDS // SECONDS_PER_DAY + day, "D")
+            yield f"members/{name}/{date}.parquet", events.select_rows(events.day == day)
 
 
 def _write_events(
@@ -123,6 +134,7 @@ def _write_events(
         return pa.table(columns).take(np.argsort(seconds, kind="stable"))
 
     first_chunk = build_chunk(0)
+    path.parent.mkdir(exist_ok=True)
     with pq.ParquetWriter(path, first_chunk.schema, compression="zstd") as writer:
         writer.write_table(first_chunk)
         for start in range(CHUNK_ROW_COUNT, len(events.label), CHUNK_ROW_COUNT):
