@@ -73,7 +73,7 @@ class EvaluatingBank(WindowBank):
         directory.mkdir(exist_ok=True)
         (directory / "data").mkdir()
         super().__init__(directory, day_count=0)
-        self.row_limits = 10_000, 10_000
+        self.row_limits, self.settings = (10_000, 10_000), TrainingSettings()
         save_consent(directory, Consent(label="label", columns=[*FEATURE_COLUMNS, "id"]))
 
     def fit_spec(self):
@@ -97,7 +97,7 @@ class EvaluatingBank(WindowBank):
         self.notes.add_rows(job_id, version, self.checked.trained_rows)
 
     def create_plan(self, required_job_id=1):
-        arguments = TrainingSettings(), self.spec.input_width, 0, 1, self.row_limits
+        arguments = self.settings, self.spec.input_width, 0, 1, self.row_limits
         return MemberPlan(
             *arguments, row_ceilings=self.row_ceilings, trained_job_id=required_job_id
         )

@@ -23,6 +23,7 @@ from fedauc.rounds.leader.evaluation_submission import (
     _list_ancestry,
     _list_trained_job_ids,
 )
+from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.local import create_local_trainer
 from fedauc.training.member.evaluation import count_row_parts, count_rows
 from testing.count_sums import get_counts, sum_counts
@@ -272,3 +273,20 @@ def test_memory_does_not_grow_with_the_legitimate_rows(tmp_path, monkeypatch, mo
 def test_rows_of_one_id_count_once_and_as_fraud():
     ids, labels = np.array([7, 7, 0, 0, 8, 8], np.uint64), np.array([1, 0, 0, 0, 0, 0], np.bool_)
     assert select_distinct_rows(ids, labels).tolist() == [0, 2, 3, 5]
+
+
+@pytest.mark.parametrize(
+    ("rate", "expected_count", "finding_count"), [(None, 340, 0), (1, 85, 0), (0.05, 340, 1)]
+)
+def test_legitimate_rows_are_counted_at_the_sampling_rate_of_the_job(
+    tmp_path, models, rate, expected_count, finding_count
+):
+    bank, model, generator = EvaluatingBank(tmp_path), models[0][0], np.random.default_rng(0)
+    bank.write_file("1.parquet", draw_day(generator))
+    bank.join_job(model)
+    bank.write_file("2.parquet", draw_day(generator))
+    bank.config.legitimate_sampling_rate = rate
+    bank.settings = TrainingSettings(legitimate_sampling_rate=0.25)
+    result = bank.evaluate_task(create_task(model, [1]))
+    assert (result.update.row_counts, len(result.findings)) == ((60, expected_count), finding_count)
+    assert "legitimate_sampling_rate" in INHERITED_KEYS

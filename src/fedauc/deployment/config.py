@@ -24,6 +24,7 @@ from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import DEFAULT_MODEL, MODEL_NAME_PATTERN, Enrollment, Role
 from fedauc.proxy_variables import find_environment_proxy
 from fedauc.replication.contract.generation import Generation, Voter, create_initial_generation
+from fedauc.training.contract.settings import SamplingRate
 
 REPLICA_COUNTS = (1, 3, 5)  # Of a new cluster.
 MAX_REPLICA_ID = 9
@@ -155,14 +156,17 @@ class JobMinimums(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class ModelSource(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     data: str
     csv: CsvSettings = UNDECLARED
+    legitimate_sampling_rate: SamplingRate | None = None
 
 
 class MemberConfig(ClientConfig, kw_only=True):
     role = "member"
 
-    model_name: ModelName = DEFAULT_MODEL  # The model of `data` and `csv`.
+    model_name: ModelName = DEFAULT_MODEL  # The model of the next three keys.
     data: str | None = None  # A file, a directory or a glob.
     csv: CsvSettings = UNDECLARED
+    # The share of the bank's legitimate rows that `data` holds. None stands for the job's rate.
+    legitimate_sampling_rate: SamplingRate | None = None
     min_class_rows: Annotated[int, Meta(ge=1)] = 1
     # Lets this member join a one-replica test cluster. It is off because that replica can unmask
     # updates and compute rows from them (journal/decisions/masking.md).
@@ -230,7 +234,7 @@ class MemberConfig(ClientConfig, kw_only=True):
                 f"{self.directory / 'member.toml'} has no model {name!r}; its models are "
                 f"{', '.join(self.list_model_names())}; add a table [models.{name}] with `data`"
             )
-        config = msgspec.structs.replace(self, model_name=name, data=source.data, csv=source.csv)
+        config = msgspec.structs.replace(self, model_name=name, **msgspec.structs.asdict(source))
         config.credentials = self.credentials
         return config
 

@@ -133,6 +133,7 @@ class EvaluationTask(
     reference_filters: tuple[ReferenceFilter, ...] = ()
     round_index: ClassVar[int] = 0
     max_scores: ClassVar[tuple[float, float]] = 0.0, 0.0  # No score is shared.
+    share_check: ClassVar[None] = None
 
     @property
     def row_sensitivities(self) -> tuple[float, float]:

@@ -40,6 +40,7 @@ from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.promoted_model import decode_stored_model
 from fedauc.training.contract.interface import LocalTrainer, MemberPlan
 from fedauc.training.contract.payload import LocalUpdate
+from fedauc.training.contract.volumes import compute_volume_factor
 from fedauc.training.local import MemberTrainer
 
 COPY_SAMPLE_STRIDES = 1, 8  # By class, between the new rows whose values are compared with notes.
@@ -101,7 +102,14 @@ def count_untrained_rows(
             findings.append(LocalFinding(DataFinding(kind="copies", text=f"{text}: {count:,}")))
     no_rows = np.empty((0, plan.input_width), np.float32)
     rows = MemberRows(no_rows, no_rows, (0, 0))
-    trainer = MemberTrainer(plan, rows, config.min_class_rows, scored_rows=store.merge_ids())
+    rate = config.legitimate_sampling_rate
+    if (factor := compute_volume_factor(plan.settings.legitimate_sampling_rate, rate)) > 1:
+        text = (
+            f"its legitimate rows have 1/{factor:.3g} of their true weight; train with "
+            f"legitimate_sampling_rate = {rate:g} in the job file, the lowest rate of any member"
+        )
+        findings.append(LocalFinding(DataFinding(kind="sampling_rate", text=text)))
+    trainer = MemberTrainer(plan, rows, config.min_class_rows, None, store.merge_ids(), rate)
     update = trainer.compute_update(broadcast, 0)
     checksum = xxh3_128_hexdigest("".join(checksums).encode())
     return CountedRows(trainer, update, reader.columns, checksum, findings)

@@ -6,6 +6,7 @@ import msgspec
 
 from fedauc import __version__
 from fedauc.protocol.message import Message, Number
+from fedauc.training.contract.settings import SamplingRate
 
 MAX_FINDING_COUNT = 32
 MAX_FINDING_LENGTH = 500
@@ -49,6 +50,7 @@ class DataReport(Message, frozen=True, kw_only=True):
     has_new_data: bool = False  # The member had a previous job, with other data.
     software_version: Annotated[str, msgspec.Meta(max_length=40)] = __version__
     filter_matches: FilterMatches | None = None
+    sampling_rate: SamplingRate | None = None  # Of the legitimate rows, if the member declares it.
 
 
 def select_reported_findings(findings: list[DataFinding]) -> list[DataFinding]:

@@ -14,6 +14,8 @@ from numpy.typing import NDArray
 UNENROLLED_SHARE = 0.01
 UNVERIFIED_SHARE = 0.2
 DEPLETED_SHARE = 0.25  # Of the expected rows. It allows for varying volumes and inexact ceilings.
+MIN_BALANCED_SHARE, MAX_BALANCED_ODDS_RATIO = 0.05, 2.0
+BALANCING_STEP_COUNT = 16  # Each member's balanced rows depend on those of the others.
 
 
 def convert_row_ceilings(row_ceilings: list[tuple[int, int] | None]) -> NDArray[np.float64]:
@@ -43,6 +45,31 @@ def list_usual_rows(
     return np.array(pairs, np.float64).reshape(-1, 2)
 
 
+def balance_all_rows(rows: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return the least to which the members may lower `rows`; see training/contract/volumes.py."""
+    balanced = rows.copy()
+    for _ in range(BALANCING_STEP_COUNT):
+        counts = compute_balanced_rows(rows, balanced.sum(axis=0) - balanced, len(rows))
+        if (counts == balanced[:, 1]).all():
+            break
+        balanced[:, 1] = counts
+    return balanced
+
+
+def compute_balanced_rows(
+    rows: NDArray[np.float64], other_rows: NDArray[np.float64], member_count: int
+) -> NDArray[np.float64]:
+    """Return the legitimate `rows`, or those for the member's fraud share if they are far fewer.
+
+    The last axis is the class. A member without fraud keeps an equal share, or a small one.
+    """
+    share = max(MIN_BALANCED_SHARE, 1 / max(member_count, 2))
+    odds = np.maximum(rows[..., 0] / other_rows[..., 0].clip(1), share / (1 - share))
+    balanced = odds * other_rows[..., 1]
+    is_excessive = (rows[..., 1] > MAX_BALANCED_ODDS_RATIO * balanced) & (balanced > 0)
+    return np.where(is_excessive, balanced, rows[..., 1])
+
+
 def compute_depleted_weights(
     row_counts: NDArray[np.floating],
     row_ceilings: NDArray[np.floating],
@@ -56,7 +83,7 @@ def compute_depleted_weights(
         for fill, usual, declared in zip(fills.T, usual_rows.T, row_counts.T, strict=True):
             if (is_known := is_in_group & has_rows & (usual > 0)).any():
                 fill[is_in_group] = min(1, np.median(declared[is_known] / usual[is_known]))
-    is_depleted = row_counts < DEPLETED_SHARE * fills * usual_rows
+    is_depleted = row_counts < DEPLETED_SHARE * fills * balance_all_rows(usual_rows)
     return np.asarray(is_depleted * fills * compute_class_weights(usual_rows, row_ceilings))
 
 

@@ -326,3 +326,29 @@ def test_member_that_stops_after_a_closed_attempt_is_reported_as_stopped():
     outcomes.add_repetition(system.list_records(RoundRepeated)[0])
     outcomes.add_abort(system.list_records(JobAborted)[0])
     assert {outcome.status for outcome in outcomes.list_outcomes(False)} == {"stopped"}
+
+
+@pytest.mark.parametrize(
+    ("file_counts", "rate", "declared_counts", "texts"),
+    [
+        ((50, 200), None, (50, 200), []),
+        ((100, 400), None, (50, 200), ["fraud rows exceed", "legitimate rows exceed"]),
+        ((50, 4000), 1, (50, 200), ["each legitimate row counts 0.05 times"]),
+        ((50, 200), 0.01, (50, 1000), ["counts 5 times", "1,000 legitimate rows exceed"]),
+        ((50, 4000), None, (50, 4000), ["set legitimate_sampling_rate"]),
+        ((50, 4000), None, (50, 200), ["4,000 legitimate rows count as 200", "rows exceed"]),
+    ],
+)
+def test_report_explains_a_weight_that_differs_from_the_files(
+    file_counts, rate, declared_counts, texts
+):
+    system = System()
+    system.start_job(rounds=1, legitimate_sampling_rate=0.05)
+    set_row_counts(member := system.members[0], declared_counts)
+    report = DataReport(job_id=1, row_counts=file_counts, sampling_rate=rate)
+    member.session.report_data(report)
+    system.send_updates()
+    outcome = get_outcomes(system)[0]
+    assert outcome.row_counts == file_counts
+    assert len(outcome.data_findings) == len(texts)
+    assert all(text in item.text for text, item in zip(texts, outcome.data_findings, strict=True))

@@ -23,7 +23,7 @@ from fedauc.training.contract.interface import Snapshot, TrainingPlan
 # The keys that an evaluation takes from the job that trained its version. They include each key of
 # a member's `job_minimums`, so a member accepts the evaluation if it would accept that job.
 INHERITED_KEYS = (
-    *("label", "min_sum_rows", "sum_noise", "regularization"),
+    *("label", "min_sum_rows", "sum_noise", "regularization", "legitimate_sampling_rate"),
     *("quorum_fraction", "connect_timeout_seconds", "slow_member_timeout_seconds"),
 )
 LOAD_TIMEOUT_SECONDS = 600.0  # Members score all of their new rows.

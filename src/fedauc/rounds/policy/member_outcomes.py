@@ -1,6 +1,6 @@
 """Derives each member's outcome from the committed records of one job."""
 
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from itertools import compress
 
@@ -19,6 +19,13 @@ from fedauc.rounds.state.records import (
     RoundRepeated,
     VersionCommitted,
     VersionRecord,
+)
+from fedauc.training.contract.volumes import compute_volume_factor
+
+MIN_LOWERING_FACTOR = 1.5
+RATE_REMEDY = (
+    "if it exports another share of its legitimate rows than the other members, set "
+    "legitimate_sampling_rate in its member.toml and in the job file"
 )
 
 
@@ -46,6 +53,8 @@ class _MemberHistory:
         """Declared counts set the weights, so they override lower ones of the report."""
         if self.report is None:
             return self.declared_row_counts
+        if self.report.sampling_rate:
+            return self.report.row_counts
         positive, negative = map(max, self.report.row_counts, self.declared_row_counts or (0, 0))
         return positive, negative
 
@@ -58,6 +67,7 @@ class MemberOutcomes:
             index: _MemberHistory(name, job.row_ceilings[index])
             for name, index in sorted(job.members.items())
         }
+        self._sampling_rate = job.settings.get("legitimate_sampling_rate")
         self._weight_sums = np.zeros((len(job.row_ceilings), 2))
         self._first_version = self._last_waiting_version = start_version + 1
         self._is_waiting_round = False
@@ -160,6 +170,7 @@ class MemberOutcomes:
                 status, detail = "stopped", "was revoked during the job"
             report = member.report
             data_findings = _list_data_findings(member, table_keys, is_new_data_expected)
+            data_findings += _list_volume_findings(member, self._sampling_rate)
             has_new_finding = not all(finding.is_steady for finding in data_findings)
             outcomes.append(
                 MemberOutcome(
@@ -231,20 +242,38 @@ def _list_data_findings(
     member: _MemberHistory, table_keys: set[FindingKey], is_new_data_expected: bool
 ) -> list[DataFinding]:
     # If most members' files are unchanged, the job is a rerun.
-    findings = [
+    return [
         finding
         for finding in (member.report.findings if member.report else [])
         if (finding.kind != "unchanged" or is_new_data_expected)
         and get_finding_key(finding) not in table_keys
     ]
-    if member.row_counts and member.row_ceilings:
-        for name, row_count, ceiling in zip(
-            CLASS_NAMES, member.row_counts, member.row_ceilings, strict=True
-        ):
-            if row_count > ceiling:
-                text = (
-                    f"{row_count:,} {name} rows exceed the enrolled ceiling of {ceiling:,}, which "
-                    "limits the member's weight; `fedauc enroll` raises it"
-                )
-                findings.append(DataFinding(kind="ceiling", text=text))
-    return findings
+
+
+def _list_volume_findings(member: _MemberHistory, job_rate: float | None) -> Iterator[DataFinding]:
+    """Explain why the member's weight differs from the row counts of its files."""
+    declared, report = member.declared_row_counts or (0, 0), member.report
+    fraud_count, file_count = report.row_counts if report else declared
+    rate = report.sampling_rate if report else None
+    volume = round((factor := compute_volume_factor(job_rate, rate)) * file_count)
+    if factor != 1:
+        text = f"at its sampling rate of {rate:g}, each legitimate row counts {factor:.3g} times"
+        yield DataFinding(kind="sampling_rate", text=text, is_steady=True)
+    # Repeated files and held-out rows lower both classes.
+    if 0 < MIN_LOWERING_FACTOR * declared[1] * (fraud_count + 1) < volume * (declared[0] + 1):
+        text = (
+            f"{file_count:,} legitimate rows count as {declared[1]:,}, because the held-out table "
+            f"has far fewer such rows, or they repeat; {RATE_REMEDY}"
+        )
+        yield DataFinding(kind="sampling_rate", text=text)
+    counts = map(max, (fraud_count, volume), declared)
+    for name, count, ceiling in zip(CLASS_NAMES, counts, member.row_ceilings or (), strict=False):
+        if count > ceiling:
+            remedy = "if its volume has grown, `fedauc enroll` raises it"
+            if name == "legitimate":
+                remedy += f", but {RATE_REMEDY}"
+            text = (
+                f"{count:,} {name} rows exceed the enrolled ceiling of {ceiling:,}, which limits "
+                f"the member's weight; {remedy}"
+            )
+            yield DataFinding(kind="ceiling", text=text)

@@ -19,6 +19,7 @@ class ClassWeights:
     def __init__(self, row_ceilings: list[tuple[int, int] | None]) -> None:
         self._is_enrolled = np.array([ceilings is not None for ceilings in row_ceilings], bool)
         self._ceilings = np.array([ceilings or (0, 0) for ceilings in row_ceilings], float)
+        self._balanced_ceilings = _balance_ceilings(self._ceilings)
         self._has_declared = np.zeros_like(self._is_enrolled)
         self._row_counts = np.zeros_like(self._ceilings)
         self.values = np.zeros_like(self._ceilings)
@@ -86,10 +87,9 @@ class ClassWeights:
     ) -> NDArray[np.float64]:
         row_counts = self._row_counts * has_declared[:, None]
         weights = self._estimate_weights(has_declared)
-        expected = self._ceilings * [
-            self._compute_median_fill(row_counts, index) for index in (0, 1)
-        ]
-        is_depleted = row_counts < (DEPLETED_SHARE - ROUNDING_TOLERANCE) * expected
+        fills = [self._compute_median_fill(row_counts, index) for index in (0, 1)]
+        expected, min_rows = self._ceilings * fills, self._balanced_ceilings * fills
+        is_depleted = row_counts < (DEPLETED_SHARE - ROUNDING_TOLERANCE) * min_rows
         totals = np.maximum(weights, expected * is_depleted)[active_indexes].sum(axis=0)
         return np.asarray(
             (weights * ~is_depleted)[reported].sum(axis=0) / np.where(totals > 0, totals, 1)
@@ -100,6 +100,17 @@ class ClassWeights:
         is_known = row_counts.any(axis=1) & (ceilings > 0)
         fills = counts[is_known] / ceilings[is_known]
         return min(1.0, float(np.median(fills))) if len(fills) else 1.0
+
+
+def _balance_ceilings(ceilings: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Lower each legitimate ceiling that is over twice that for the member's fraud share."""
+    fraud, legitimate = ceilings.T
+    min_odds = 1 / (min(max(len(fraud), 2), 20) - 1)
+    odds, counts = (fraud / (fraud.sum() - fraud).clip(1)).clip(min_odds), legitimate
+    for _ in range(16):
+        balanced = odds * (counts.sum() - counts)
+        counts = np.where((balanced > 0) & (legitimate > 2 * balanced), balanced, legitimate)
+    return np.column_stack([fraud, counts])
 
 
 def _find_unverified_limit(counts: NDArray[np.float64]) -> float:

@@ -24,6 +24,7 @@ from fedauc.training.boosting.vectors import (
 )
 from fedauc.training.contract.boosting_broadcast import BoostingBroadcast
 from fedauc.training.contract.histogram_noise import HistogramNoise, count_useful_rows, create_noise
+from fedauc.training.contract.imputation import ImputationPlanner
 from fedauc.training.contract.interface import TrainingPlan
 from fedauc.training.holdout.chunks import ClassRows
 from fedauc.training.leader.participation import Participation
@@ -101,8 +102,8 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         state: PlannerState,
     ) -> None:
         """`row_limits` has each member's `MemberPlan.row_limits`."""
-        plan = msgspec.structs.replace(plan, optional_inputs=())  # No rule reads them.
         super().__init__(plan, step_rows, np.zeros(0, np.bool_), state, BOOSTING_POLICY)
+        self.imputation = ImputationPlanner((), step_rows, [])  # No rule reads optional inputs.
         self._row_limits, self._step_row_counts = row_limits, np.array(list(map(len, step_rows)))
 
     def count_sampled_rows(self) -> NDArray[np.float64]:
@@ -170,6 +171,7 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
             noise,
             encode_request(request),
             rotation,
+            self.shares.create_check(self.participation.class_weights),
         )
 
     def prepare_round(

@@ -8,6 +8,7 @@ import msgspec
 from fedauc.training.contract.histogram_noise import HistogramNoise
 from fedauc.training.contract.request import read_envelope
 from fedauc.training.contract.rotation import Rotation
+from fedauc.training.contract.volumes import ShareCheck
 from fedauc.trees.request import decode_request
 from fedauc.wire import decode_strictly
 
@@ -23,6 +24,7 @@ class BoostingBroadcast(msgspec.Struct, frozen=True, omit_defaults=True):
     sum_noise: HistogramNoise | None
     request: bytes  # An encoded `RoundRequest`.
     rotation: Rotation | None = None
+    share_check: ShareCheck | None = None
 
     @property
     def row_sensitivities(self) -> tuple[float, float]:

@@ -19,6 +19,7 @@ from fedauc.training.contract.imputation import Imputation
 from fedauc.training.contract.interface import TrainingError
 from fedauc.training.contract.rotation import Rotation
 from fedauc.training.contract.sum_noise import SumNoise
+from fedauc.training.contract.volumes import ShareCheck
 from fedauc.wire import decode_strictly
 
 # Weights are rounded to this share of their scale, which nearly halves a broadcast. The error is
@@ -40,6 +41,7 @@ class Broadcast(NamedTuple):
     batch_limits: tuple[int, int] = (0, 0)
     imputation: Imputation | None = None  # None unless a member must impute optional columns.
     rotation: Rotation | None = None  # None if the job has too few members for one.
+    share_check: ShareCheck | None = None  # None unless a member may sample at another rate.
 
     @property
     def max_scores(self) -> tuple[float, float]:
@@ -81,6 +83,7 @@ class _EncodedBroadcast(msgspec.Struct, tag_field="kind", tag="network", omit_de
     batch_limits: tuple[int, int] = (0, 0)
     imputation: Imputation | None = None
     rotation: Rotation | None = None
+    share_check: ShareCheck | None = None
 
 
 def encode_broadcast(broadcast: Broadcast) -> bytes:
@@ -103,6 +106,7 @@ def encode_broadcast(broadcast: Broadcast) -> bytes:
         batch_limits=broadcast.batch_limits,
         imputation=broadcast.imputation,
         rotation=broadcast.rotation,
+        share_check=broadcast.share_check,
     )
     return msgspec.msgpack.encode(encoded)
 
@@ -137,6 +141,7 @@ def decode_broadcast(data: bytes) -> Broadcast:
         encoded.batch_limits,
         encoded.imputation,
         encoded.rotation,
+        encoded.share_check,
     )
 
 

@@ -27,6 +27,7 @@ from fedauc.masking.codec import Aggregate
 from fedauc.masking.plan import SumPlan
 from fedauc.masking.quantization import Vectors
 from fedauc.masking.summaries import Summaries
+from fedauc.screening.admission import balance_all_rows, list_usual_rows
 from fedauc.screening.interface import Finding, LevelRatios
 from fedauc.training.contract.imputation import OptionalInputs
 from fedauc.training.contract.increments import Increments
@@ -60,6 +61,12 @@ class TrainingPlan(msgspec.Struct, frozen=True, dict=True):
     def ceiling_totals(self) -> tuple[int, int]:
         enrolled = list(filter(None, self.row_ceilings))
         return sum(pair[0] for pair in enrolled), sum(pair[1] for pair in enrolled)
+
+    @cached_property
+    def sample_totals(self) -> list[float]:
+        """Samples are shares of these, so one member's full export shrinks no other's sample."""
+        totals = balance_all_rows(list_usual_rows(self.row_ceilings, {})).sum(axis=0)
+        return list(map(float, totals))
 
 
 class MemberPlan(msgspec.Struct, frozen=True):

@@ -7,6 +7,8 @@ from typing import NamedTuple, Protocol
 
 import msgspec
 
+from fedauc.training.contract.volumes import ShareCheck
+
 
 class Request(Protocol):
     """A decoded broadcast. Pairs are by class."""
@@ -18,6 +20,10 @@ class Request(Protocol):
     @property
     def max_scores(self) -> tuple[float, float]:
         """The limits to which members clamp the scores that they share."""
+
+    @property
+    def share_check(self) -> ShareCheck | None:
+        """Lets a member find that it samples its legitimate rows at a higher rate than others."""
 
     @property
     def row_sensitivities(self) -> tuple[float, float]:

@@ -13,6 +13,7 @@ from fedauc.screening.settings import ScreeningSettings
 DEFAULT_ROUND_LIMIT = 200  # Of the network stage.
 AUTOMATIC_BOOSTING_ROUND_LIMIT, MAX_BOOSTING_ROUNDS = 300, 1000
 RowCount = Annotated[int, Meta(ge=1, le=10_000_000)]
+SamplingRate = Annotated[float, Meta(ge=1e-6, le=1)]
 BatchRowCount = Annotated[int, Meta(ge=0, le=10_000_000)]
 # The default batches, by class. Above `BATCH_GROWTH_ROW_COUNT` fraud rows they grow in proportion,
 # or their sampling noise would waste the further rows (journal/decisions/many-fraud-rows.md).
@@ -30,6 +31,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True):
     boosting_rounds: Annotated[int, Meta(ge=0, le=MAX_BOOSTING_ROUNDS)] | None = None
     # The share of the held-out table that training may use: 0.5, or 0 beside a `reference` table.
     reference_fraction: Annotated[float, Meta(ge=0, le=0.9)] | None = None
+    # The share of their legitimate rows that members export, unless they declare their own. Weights
+    # and ceilings count rows at this rate, or else at 1. See volumes.py.
+    legitimate_sampling_rate: SamplingRate | None = None
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
     # A smaller value shortens every step in proportion. A larger one widens the trust region.
     learning_rate: Annotated[float, Meta(gt=0, le=1)] = DEFAULT_LEARNING_RATE

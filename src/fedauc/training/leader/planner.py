@@ -111,6 +111,7 @@ class RoundPlanner(SumPlanner[PreparedRound]):
             rotation=self.rotation.create_rotation(
                 self.participation, may_rotate, broadcast.round_index
             ),
+            share_check=self.shares.create_check(self.participation.class_weights),
         )
 
     def prepare_round(

@@ -27,6 +27,7 @@ from fedauc.training.contract.imputation import ImputationPlanner
 from fedauc.training.contract.interface import OpenedSum, Snapshot, TrainingError, TrainingPlan
 from fedauc.training.contract.payload import MAX_DECLARED_ROW_COUNT
 from fedauc.training.contract.rotation import Rotation
+from fedauc.training.contract.volumes import ShareCheckPlanner
 from fedauc.training.holdout.chunks import ClassRows
 from fedauc.training.leader.expected_rows import MIN_ESTIMATED_ROW_SHARE, SumHistory
 from fedauc.training.leader.false_histograms import VoidedScores
@@ -53,6 +54,7 @@ class PlannerState(msgspec.Struct):
     imputing_members: list[int] = []  # See imputation.py.
     rotation: RotationState = msgspec.field(default_factory=RotationState)
     voided_scores: bytes = b""
+    checked_members: list[int] = []  # See volumes.py.
 
 
 class SumRules(NamedTuple):
@@ -141,6 +143,7 @@ class SumPlanner(ABC, Generic[Prepared]):
             state.rotation,
             plan.secret,
         )
+        self.shares = ShareCheckPlanner(plan.optional_inputs, step_rows, state.checked_members)
         self._estimated_rows = self._estimate_sum_rows(plan)
         self.screening = LeaderScreening(
             self._settings.screening, len(plan.row_ceilings), is_uncovered, state.screening
@@ -156,6 +159,7 @@ class SumPlanner(ABC, Generic[Prepared]):
             self.imputation.member_indexes,
             self.rotation.create_state(),
             self._voided_scores.encode_state(),
+            self.shares.member_indexes,
         )
 
     def needs_late_members(self) -> bool:

@@ -17,6 +17,7 @@ class MemberData:
     rows: MemberRows  # Without copies. Its `row_counts` are those to declare.
     min_class_rows: int
     scored_rows: Iterable[ScoredRows]  # In parts: the rows that did not train an evaluated version.
+    volume_factor: float = 1  # See `compute_volume_factor`. `rows.row_counts` include it.
 
     @cached_property
     def model(self) -> Model:

@@ -15,6 +15,7 @@ from fedauc.evaluation.layout import (
 )
 from fedauc.masking.codec import UpdateCodec
 from fedauc.training.contract.payload import MAX_BATCH_ROWS, LocalUpdate
+from fedauc.training.contract.volumes import scale_count
 from fedauc.training.member.batches import must_withhold_rows
 from fedauc.training.member.data import MemberData
 
@@ -38,10 +39,11 @@ class RowCounter:
         self, task: EvaluationTask, increments: list[memoryview], generator: np.random.Generator
     ) -> CountUpdate:
         if self._newest is None or self._newest[0] != task.layout:
-            limits = self._data.plan.row_ceilings, self._data.min_class_rows
+            data = self._data
+            limits = data.plan.row_ceilings, data.min_class_rows, min(data.volume_factor, 1)
             self._newest = (
                 task.layout,
-                count_row_parts(task.layout, self._data.scored_rows, *limits),
+                count_row_parts(task.layout, data.scored_rows, *limits),
             )
         return self._newest[1]
 
@@ -57,10 +59,14 @@ def count_row_parts(
     parts: Iterable[ScoredRows],
     row_ceilings: tuple[int, int] | None,
     min_class_rows: int,
+    legitimate_share: float = 1,
 ) -> CountUpdate:
-    """Only a class above its ceiling is sampled. `parts` is read twice, one part at a time."""
+    """Count a sample of `legitimate_share` of that class, and of a class above its ceiling.
+
+    `parts` is read twice, one part at a time.
+    """
     counts = CountVectors(layout, np.zeros((2, layout.length), np.int32))
-    sizes = _select_part_sizes(parts, row_ceilings, min_class_rows)
+    sizes = _select_part_sizes(parts, row_ceilings, min_class_rows, legitimate_share)
     generator, amounts = np.random.default_rng(0), np.zeros(layout.amount_count)
     for rows, part_sizes in zip(parts, sizes, strict=True):
         for class_index, indexes in enumerate(rows.split_classes()):
@@ -94,7 +100,10 @@ def count_row_parts(
 
 
 def _select_part_sizes(
-    parts: Iterable[ScoredRows], row_ceilings: tuple[int, int] | None, min_class_rows: int
+    parts: Iterable[ScoredRows],
+    row_ceilings: tuple[int, int] | None,
+    min_class_rows: int,
+    legitimate_share: float,
 ) -> NDArray[np.int64]:
     """Return how many rows to count, as [part_count, 2]. Rows with one score count as copies."""
     sizes, scores = [[0, 0]], [np.empty(0, np.float32)] * 2
@@ -104,7 +113,8 @@ def _select_part_sizes(
             if len(scores[index]) < min_class_rows:
                 scores[index] = np.union1d(scores[index], rows.scores[indexes])
     ends = np.cumsum(sizes, axis=0)
-    row_counts = ends[-1].clip(max=row_ceilings) if row_ceilings else ends[-1]
+    row_counts = np.array([ends[-1, 0], scale_count(ends[-1, 1], legitimate_share, min_class_rows)])
+    row_counts = row_counts.clip(max=row_ceilings) if row_ceilings else row_counts
     if must_withhold_rows(np.minimum(list(map(len, scores)), row_counts), min_class_rows):
         row_counts = np.zeros(2, np.int64)
     return np.asarray(np.diff(ends * row_counts // ends[-1].clip(1), axis=0))
