@@ -10,6 +10,7 @@ WORK_DIRECTORY keeps the tables, the shared models and the own models' scores fo
 """
 
 import argparse
+import logging
 import shutil
 import sys
 import tempfile
@@ -51,7 +52,10 @@ FRAUD_RATE = 0.001  # Of the traffic. The tables sample its legitimate rows.
 NEW_ROW_COUNTS = {"test": (10_000, 150_000), "stopping": (1000, 15_000)}
 
 
-def train_shared_model(data_directory: Path, seed: int) -> TrainedModel:
+def train_shared_model(data_directory: Path, preset: str, seed: int) -> TrainedModel:
+    """Remove the private columns from the held-out table, which selects the job's features."""
+    holdout = pq.read_table(path := data_directory / "holdout.parquet")
+    pq.write_table(holdout.drop_columns(PRIVATE_COLUMNS[preset].split()), path)
     consortium = load_consortium(data_directory, TrainingSettings(), id_column="transaction_id")
     settings = consortium.create_default_settings(seed)
     *_, result = run_rounds(consortium, settings, evaluation_interval=1 << 30)
@@ -92,10 +96,7 @@ def prepare_case(preset: str, seed: int, output_directory: Path) -> None:
                 generator = np.random.default_rng([seed, bank, index])
                 path = output_directory / f"{size}-{kind}.parquet"
                 writing._write_events(path, preset, population, events, generator)
-        holdout = pq.read_table(data / "holdout.parquet")
-        holdout = holdout.drop_columns(PRIVATE_COLUMNS[preset].split())
-        pq.write_table(holdout, data / "holdout.parquet")
-        save_model(train_shared_model(data, seed), output_directory / "shared.safetensors")
+        save_model(train_shared_model(data, preset, seed), output_directory / "shared.safetensors")
 
 
 def measure_bank(directory: Path, size: str, thread_count: int) -> dict[str, list[float]]:
@@ -140,6 +141,7 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", default=SEEDS)
     parser.add_argument("--threads", type=int, default=4, help="For the bank's own LightGBM.")
     arguments, has_failed = parser.parse_args(), False
+    logging.disable(logging.WARNING)  # Some banks lack a shared column.
     for preset in arguments.presets:
         directories = [arguments.work_directory / f"{preset}-{seed}" for seed in arguments.seeds]
         for seed, directory in zip(arguments.seeds, directories, strict=True):
