@@ -75,7 +75,13 @@ def _check_files(
     report(f"the columns match job {schema.job_id}")
     row_limits = PROFILE_ROW_COUNT, PROFILE_ROW_COUNT
     checked = loader.load_rows(
-        schema.job_id + 1, label, spec, row_limits, seed=0, row_ceilings=schema.row_ceilings
+        schema.job_id + 1,
+        label,
+        spec,
+        row_limits,
+        seed=0,
+        row_ceilings=schema.row_ceilings,
+        label_delay_days=schema.label_delay_days,
     )
     for finding in checked.findings:
         report(f"{'fault' if finding.message.is_fault else 'warning'}: {finding.format_text()}")

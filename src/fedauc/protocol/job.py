@@ -66,6 +66,10 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     round_deadline_seconds: Annotated[float, msgspec.Meta(gt=0, le=30 * 86_400)] = 6 * 3600.0
 
     def __post_init__(self) -> None:
+        if [*self.label_delay_days] != sorted(self.label_delay_days):
+            raise ValueError(
+                f"label_delay_days is {[*self.label_delay_days]}; expected ascending order"
+            )
         if self.has_member_rows and self.reference_fraction is None:
             msgspec.structs.force_setattr(self, "reference_fraction", MEMBER_ROWS_FRACTION)
 

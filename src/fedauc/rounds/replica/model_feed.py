@@ -200,7 +200,8 @@ class ModelFeed:
         job = next(job for job in reversed(self._state.jobs) if not job.evaluated_version)
         record = self._reader.read_description(job)
         spec = msgspec.structs.replace(record.feature_spec, split=None)
-        return Schema(job.job_id, record.settings["label"], spec)
+        delays = tuple(record.settings.get("label_delay_days", ()))
+        return Schema(job.job_id, record.settings["label"], spec, label_delay_days=delays)
 
     def _send_job(self, job: Job, workers: dict[int, WorkerModel]) -> None:
         environment, record = self._environment, self._reader.read_job(job)

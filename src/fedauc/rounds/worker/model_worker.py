@@ -71,7 +71,10 @@ class ModelWorker:
         if self._shard is None:
             return Schema()
         job = self._shard.job
-        schema = job.training_schema or Schema(job.job_id, job.label, job.feature_spec)
+        delays = job.plan.settings.label_delay_days
+        schema = job.training_schema or Schema(
+            job.job_id, job.label, job.feature_spec, None, delays
+        )
         return replace(schema, row_ceilings=row_ceilings)
 
     def handle_member_message(

@@ -107,11 +107,14 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         self._row_limits, self._step_row_counts = row_limits, np.array(list(map(len, step_rows)))
 
     def count_sampled_rows(self) -> NDArray[np.float64]:
-        """Return the rows of each class that the newest sum's members have in memory."""
+        """Return the rows of each class that the newest sum's members have in memory.
+
+        Fraud rows count in units of the heaviest one.
+        """
         weights = self.participation.get_declared_rows()[0]
         shares = np.minimum(weights, self._row_limits).sum(axis=0) / weights.sum(axis=0).clip(1)
         accepted = self.participation.count_accepted_rows(is_present_only=True)
-        return np.asarray(shares * accepted).clip(1)
+        return np.asarray(shares * accepted / [self.weight_ratio, 1]).clip(1)
 
     def weigh_sources(self, noise: HistogramNoise | None) -> tuple[float, tuple[float, float]]:
         """Return the members' share of each class's mean, and the mean's effective row counts.
@@ -161,6 +164,7 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
             step_rows,
             self.compute_expected_rows(),
             self.count_sampled_rows(),
+            self.weight_ratio,
         )
         return BoostingBroadcast(
             "rules" if request.fold_index is None else "counting",
@@ -172,6 +176,7 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
             encode_request(request),
             rotation,
             self.shares.create_check(self.participation.class_weights),
+            self.weight_ratio,
         )
 
     def prepare_round(

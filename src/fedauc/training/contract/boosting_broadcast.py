@@ -25,6 +25,7 @@ class BoostingBroadcast(msgspec.Struct, frozen=True, omit_defaults=True):
     request: bytes  # An encoded `RoundRequest`.
     rotation: Rotation | None = None
     share_check: ShareCheck | None = None
+    weight_ratio: int = 1  # See fraud_weights.py.
 
     @property
     def row_sensitivities(self) -> tuple[float, float]:

@@ -42,6 +42,7 @@ class Broadcast(NamedTuple):
     imputation: Imputation | None = None  # None unless a member must impute optional columns.
     rotation: Rotation | None = None  # None if the job has too few members for one.
     share_check: ShareCheck | None = None  # None unless a member may sample at another rate.
+    weight_ratio: int = 1  # See fraud_weights.py.
 
     @property
     def max_scores(self) -> tuple[float, float]:
@@ -84,6 +85,7 @@ class _EncodedBroadcast(msgspec.Struct, tag_field="kind", tag="network", omit_de
     imputation: Imputation | None = None
     rotation: Rotation | None = None
     share_check: ShareCheck | None = None
+    weight_ratio: int = 1
 
 
 def encode_broadcast(broadcast: Broadcast) -> bytes:
@@ -107,6 +109,7 @@ def encode_broadcast(broadcast: Broadcast) -> bytes:
         imputation=broadcast.imputation,
         rotation=broadcast.rotation,
         share_check=broadcast.share_check,
+        weight_ratio=broadcast.weight_ratio,
     )
     return msgspec.msgpack.encode(encoded)
 
@@ -142,6 +145,7 @@ def decode_broadcast(data: bytes) -> Broadcast:
         encoded.imputation,
         encoded.rotation,
         encoded.share_check,
+        encoded.weight_ratio,
     )
 
 

@@ -33,6 +33,13 @@ def select_weight_ratio(
     return max(int(min(median, MAX_WEIGHT_RATIO, fraud_total / MIN_WEIGHTED_ROW_COUNT)), 1)
 
 
+def draw_priorities(
+    weights: NDArray[np.float32], generator: np.random.Generator
+) -> NDArray[np.float32]:
+    """A row's chance to be among the lowest is about proportional to its weight, up to 1."""
+    return generator.random(len(weights), np.float32) / weights
+
+
 def compute_row_factors(weights: NDArray[np.float32], weight_ratio: int) -> NDArray[np.float32]:
     """Return `min(scale * weights, 1)`, with the least mean that is at least `1 / weight_ratio`.
 

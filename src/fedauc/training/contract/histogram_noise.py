@@ -59,7 +59,10 @@ class HistogramNoise(msgspec.Struct, frozen=True):
 
 
 def compute_noise_multipliers(
-    request: RoundRequest, step_rows: Sequence[ScoredRows], sample_sizes: NDArray[np.float64]
+    request: RoundRequest,
+    step_rows: Sequence[ScoredRows],
+    sample_sizes: NDArray[np.float64],
+    weight_ratio: int = 1,
 ) -> NDArray[np.float64]:
     """Return each class's noise deviation over a row's norm limit.
 
@@ -71,7 +74,8 @@ def compute_noise_multipliers(
     multipliers = NOISE_TIMES_HARD_ROWS / hard_row_counts.clip(1)
     if request.fold_index is not None:
         auc = float(compute_shares_below(step_rows[0].scores, step_rows[1].scores).mean())
-        multipliers[0] = max(multipliers[0], compute_count_multiplier(sample_sizes[0], auc))
+        fraud_count = weight_ratio * sample_sizes[0]  # Weights must not lower this noise.
+        multipliers[0] = max(multipliers[0], compute_count_multiplier(fraud_count, auc))
     return np.asarray(multipliers.clip(NOISE_MULTIPLIER, MAX_NOISE_MULTIPLIER))
 
 
@@ -92,11 +96,12 @@ def create_noise(
     step_rows: Sequence[ScoredRows],
     expected_rows: SumRows,
     sample_sizes: NDArray[np.float64],
+    weight_ratio: int = 1,
 ) -> HistogramNoise | None:
     """`strength` is `sum_noise`. `sample_sizes` are the rows that the members have in memory."""
     if not strength:
         return None
-    multipliers = compute_noise_multipliers(request, step_rows, sample_sizes)
+    multipliers = compute_noise_multipliers(request, step_rows, sample_sizes, weight_ratio)
     deviations = np.maximum(
         expected_rows.compute_required_deviations(strength),
         strength * multipliers * np.sqrt(expected_rows.held_row_counts) / sample_sizes,

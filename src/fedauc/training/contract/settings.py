@@ -1,5 +1,6 @@
 """The training settings of a job. Each field is a top-level key of the job file."""
 
+import math
 from typing import Annotated
 
 import msgspec
@@ -14,6 +15,7 @@ DEFAULT_ROUND_LIMIT = 200  # Of the network stage.
 AUTOMATIC_BOOSTING_ROUND_LIMIT, MAX_BOOSTING_ROUNDS = 300, 1000
 RowCount = Annotated[int, Meta(ge=1, le=10_000_000)]
 SamplingRate = Annotated[float, Meta(ge=1e-6, le=1)]
+DelayDays = Annotated[float, Meta(ge=0, le=1000)]
 BatchRowCount = Annotated[int, Meta(ge=0, le=10_000_000)]
 # The default batches, by class. Above `BATCH_GROWTH_ROW_COUNT` fraud rows they grow in proportion,
 # or their sampling noise would waste the further rows (journal/decisions/many-fraud-rows.md).
@@ -34,6 +36,8 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True):
     # The share of their legitimate rows that members export, unless they declare their own. Weights
     # and ceilings count rows at this rate, or else at 1. See volumes.py.
     legitimate_sampling_rate: SamplingRate | None = None
+    # Evenly spaced quantiles of the days until a fraud label arrives. See member/label_model.py.
+    label_delay_days: Annotated[tuple[DelayDays, ...], Meta(max_length=101)] = ()
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
     # A smaller value shortens every step in proportion. A larger one widens the trust region.
     learning_rate: Annotated[float, Meta(gt=0, le=1)] = DEFAULT_LEARNING_RATE
@@ -60,8 +64,11 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True):
             boosting_limit = AUTOMATIC_BOOSTING_ROUND_LIMIT
         return self.rounds or max(DEFAULT_ROUND_LIMIT + boosting_limit, self.min_rounds)
 
-    def compute_round_rows(self, fraud_row_count: float) -> tuple[int, int]:
+    def compute_round_rows(self, fraud_row_count: float, weight_ratio: int = 1) -> tuple[int, int]:
         """Return one round's rows of each class, if the members hold `fraud_row_count` in total."""
         growth = min(max(fraud_row_count / BATCH_GROWTH_ROW_COUNT, 1), MAX_BATCH_GROWTH)
         positive, negative = (round(growth * row_count) for row_count in MIN_DEFAULT_BATCH_ROWS)
-        return self.positive_batch_rows or positive, self.negative_batch_rows or negative
+        positive = self.positive_batch_rows or positive
+        if weight_ratio > 1:  # See fraud_weights.py.
+            positive = min(positive, math.ceil(fraud_row_count / weight_ratio))
+        return positive, self.negative_batch_rows or negative

@@ -86,7 +86,7 @@ class RoundPlanner(SumPlanner[PreparedRound]):
             else:  # The scores' noise lets this limit rise, although the pool's scores are clamped.
                 max_scores.append(GRID[np.searchsorted(histograms[class_index].cumsum(), quantile)])
         sum_rows = self.compute_expected_rows()
-        round_rows = settings.compute_round_rows(broadcast.class_totals[0])
+        round_rows = settings.compute_round_rows(broadcast.class_totals[0], self.weight_ratio)
         sampling_rates = round_rows / np.maximum(broadcast.class_totals, round_rows)
         sum_noise = create_sum_noise(
             settings.sum_noise,
@@ -112,6 +112,7 @@ class RoundPlanner(SumPlanner[PreparedRound]):
                 self.participation, may_rotate, broadcast.round_index
             ),
             share_check=self.shares.create_check(self.participation.class_weights),
+            weight_ratio=self.weight_ratio,
         )
 
     def prepare_round(
@@ -171,7 +172,7 @@ class RoundPlanner(SumPlanner[PreparedRound]):
         sum must need no noise, even without them.
         """
         totals, strength = broadcast.class_totals, self._settings.sum_noise
-        round_rows = np.array(self._settings.compute_round_rows(totals[0]))
+        round_rows = np.array(self._settings.compute_round_rows(totals[0], self.weight_ratio))
         rows = self.participation.list_present_rows() * ~self.rotation.find_small_terms()
         sizes = self._compute_batch_sizes(rows, totals)
         row_counts = measure_sum_rows(sizes, sizes, sizes, rows).row_counts

@@ -93,7 +93,7 @@ def create_reference_tasks(
     """
     decoded, batches = decode_broadcast(broadcast), []
     generator = np.random.default_rng([decoded.round_index, settings.seed, 1])
-    round_rows = settings.compute_round_rows(decoded.class_totals[0])
+    round_rows = settings.compute_round_rows(decoded.class_totals[0], decoded.weight_ratio)
     for class_index, (rows, limit) in enumerate(zip(class_rows, SHARD_BATCH_ROWS, strict=True)):
         order = generator.permutation(len(rows))
         rate = round_rows[class_index] / max(decoded.class_totals[class_index], 1)

@@ -23,6 +23,7 @@ from fedauc.masking.suspects import find_group_suspects
 from fedauc.screening.admission import list_usual_rows
 from fedauc.screening.interface import MULTIPLIER_DENOMINATOR, Decision, RoundUpdates
 from fedauc.screening.leader import LeaderScreening
+from fedauc.training.contract.fraud_weights import select_weight_ratio
 from fedauc.training.contract.imputation import ImputationPlanner
 from fedauc.training.contract.interface import OpenedSum, Snapshot, TrainingError, TrainingPlan
 from fedauc.training.contract.payload import MAX_DECLARED_ROW_COUNT
@@ -55,6 +56,7 @@ class PlannerState(msgspec.Struct):
     rotation: RotationState = msgspec.field(default_factory=RotationState)
     voided_scores: bytes = b""
     checked_members: list[int] = []  # See volumes.py.
+    weight_ratio: int = 1  # See fraud_weights.py.
 
 
 class SumRules(NamedTuple):
@@ -133,7 +135,7 @@ class SumPlanner(ABC, Generic[Prepared]):
         self._usual_rows = list_usual_rows(plan.row_ceilings, plan.previous_row_counts)
         self._sum_history = SumHistory(plan.settings.sum_noise, state.sum_history)
         self._has_batch_limits = np.array(state.has_batch_limits)
-        self._late_members = state.late_members
+        self._late_members, self.weight_ratio = state.late_members, state.weight_ratio
         self._voided_scores = VoidedScores(len(plan.row_ceilings), state.voided_scores)
         self.imputation = ImputationPlanner(plan.optional_inputs, step_rows, state.imputing_members)
         self.rotation = RotationPlanner(
@@ -160,6 +162,7 @@ class SumPlanner(ABC, Generic[Prepared]):
             self.rotation.create_state(),
             self._voided_scores.encode_state(),
             self.shares.member_indexes,
+            self.weight_ratio,
         )
 
     def needs_late_members(self) -> bool:
@@ -283,6 +286,8 @@ class SumPlanner(ABC, Generic[Prepared]):
         levels = planned.plan.compute_levels(decision.multipliers, self._settings.min_sum_rows)
         unscreened_rows = planned.plan.measure_rows(np.full_like(levels, FULL_LEVEL))
         self._sum_history.record_sum(planned.plan.measure_rows(levels), unscreened_rows)
+        if rules.kind == "network":  # A count must be repeatable, so later stages keep the ratio.
+            self._raise_weight_ratio(summaries, unscreened_rows)
         opened_levels = planned.plan.compute_opened_levels(
             decision.multipliers, self._settings.min_sum_rows
         )
@@ -341,6 +346,19 @@ class SumPlanner(ABC, Generic[Prepared]):
     def _is_sum_plausible(self, prepared: Prepared, aggregate: Aggregate) -> bool:
         """Return False if the opened sum shows a hostile member that screening missed."""
 
+    def _raise_weight_ratio(self, summaries: Summaries, rows: SumRows) -> None:
+        """Also expect the smaller sum of the next round, which would otherwise lack noise."""
+        counts = self.participation.class_weights[:, 0]
+        requests, total = summaries.weight_ratios, float(counts.sum())
+        if requests is None:
+            return
+        ratio = select_weight_ratio(requests, counts[summaries.member_indexes], total)
+        if ratio > self.weight_ratio:
+            self.weight_ratio, size = ratio, self._settings.compute_round_rows(total, ratio)[0]
+            counts, effective_counts = np.minimum(rows[:2], [size, np.inf])
+            rows = SumRows(counts, effective_counts, rows.held_row_counts)
+            self._sum_history.record_sum(rows, rows)
+
     def _estimate_first_totals(
         self, fraud_ceiling: float, legitimate_ceiling: float
     ) -> tuple[float, float]:
@@ -376,7 +394,7 @@ class SumPlanner(ABC, Generic[Prepared]):
         """Return the batch sizes that a broadcast with `class_totals` requests."""
         member_count = len(self.participation.class_weights)
         totals = list(class_totals)
-        round_rows = self._settings.compute_round_rows(totals[0])
+        round_rows = self._settings.compute_round_rows(totals[0], self.weight_ratio)
         classes = zip(row_counts.T, totals, round_rows, strict=True)
         sizes = [
             compute_batch_sizes(counts, compute_sampling_rate(counts, total, rows, member_count))

@@ -247,7 +247,9 @@ class RoundTrainer(Trainer):
     def _estimate_variance(self, problem: RoundProblem) -> float:
         """Return the ratio of the gradient's sampling covariance to the curvature."""
         settings = self._plan.settings
-        max_row_counts = settings.compute_round_rows(problem.broadcast.class_totals[0])
+        max_row_counts = settings.compute_round_rows(
+            problem.broadcast.class_totals[0], problem.broadcast.weight_ratio
+        )
         row_counts = self._planner.participation.count_accepted_rows(is_present_only=True)
         held_counts = row_counts.clip(1)[:, None]
         batch_counts = np.minimum(held_counts, np.array(max_row_counts)[:, None])

@@ -12,7 +12,7 @@ from fedauc.algorithms.noise import LossBatch
 from fedauc.algorithms.objectives import has_tail_loss
 from fedauc.algorithms.scores import interpolate_table, quantize_scores
 from fedauc.training.contract.broadcast import Broadcast
-from fedauc.training.contract.fraud_weights import request_weight_ratio
+from fedauc.training.contract.fraud_weights import draw_priorities, request_weight_ratio
 from fedauc.training.contract.imputation import impute_rows
 from fedauc.training.contract.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, LocalUpdate
 from fedauc.training.contract.rotation import compute_member_factors
@@ -93,7 +93,9 @@ class NetworkMember:
         """Also return the size to declare, which excludes the hard negatives."""
         row_count, rows = self._row_counts[class_index], self._class_rows[class_index]
         plan = self._plan
-        round_rows = plan.settings.compute_round_rows(broadcast.class_totals[0])
+        round_rows = plan.settings.compute_round_rows(
+            broadcast.class_totals[0], broadcast.weight_ratio
+        )
         totals = broadcast.class_totals[class_index], round_rows[class_index]
         rate = weight_factor * float(compute_sampling_rate(row_count, *totals, plan.member_count))
         is_clipped = broadcast.row_sensitivities[class_index] < math.inf
@@ -102,8 +104,7 @@ class NetworkMember:
             max_size = (plan.row_ceilings or broadcast.batch_limits)[class_index]
         priorities = None
         if class_index == 0 and self._fraud_weights is not None:
-            # A row's chance is then about proportional to its weight, up to 1 (Ohlsson, 1998).
-            priorities = generator.random(len(rows), np.float32) / self._fraud_weights
+            priorities = draw_priorities(self._fraud_weights, generator)
         # Known windows would help a fit to small sums.
         indexes = select_batch_indexes(
             rows,
