@@ -65,7 +65,7 @@ def run_boosting(
     step_row_count: int | None = None,
     has_lookup_weights: bool = True,
 ) -> Iterator[BoostingRound]:
-    """Yield each round. The first `step_row_count` rows of each class are also the step rows.
+    """Yield endless rounds. The first `step_row_count` rows of each class are the step rows.
 
     The noise's deviation in a sum is `noise_factor` times a row's largest norm.
     """
@@ -82,7 +82,7 @@ def run_boosting(
     ensemble, row_counts = growth.increment, (len(classes[0]), len(classes[1]))
     class_indexes = np.repeat([0, 1], row_counts)
     row_weights = 1 / np.repeat(row_counts, row_counts)
-    while not growth.is_finished:
+    while True:
         for rows in (*classes, *step_rows):
             rows.apply_increment(growth.increment)
         scores = np.concatenate([rows.scores for rows in classes])

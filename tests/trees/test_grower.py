@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.metrics import compute_metrics
+from fedauc.training.boosting.schedule import MIN_PROVEN_GAIN
 from fedauc.trees.columns import list_plain_inputs
 from fedauc.trees.ensemble import encode_ensemble
 from fedauc.trees.grower import apply_sums
@@ -77,11 +78,12 @@ def test_uninformative_columns_give_finite_scores_within_the_length_limit(input_
     assert np.isfinite(rounds[-1].ensemble.compute_scores(class_rows[0], scores[0])).all()
 
 
-def test_stage_ends_early_only_if_it_finds_nothing():
+def test_only_a_signal_gives_a_gain(rounds):
     class_rows = [draw_rule_rows(count, False, seed) for seed, count in enumerate(ROW_COUNTS)]
     scores = [np.zeros(count, np.float32) for count in ROW_COUNTS]
-    assert len(list(run_boosting(RULE_FEATURES, class_rows, scores))) <= 12
-    assert len(list(run_boosting(RULE_FEATURES, *draw_classes(seed=0)))) > 30
+    chance_rounds = islice(run_boosting(RULE_FEATURES, class_rows, scores), 12)
+    assert sum(item.growth.gain or 0 for item in chance_rounds) < MIN_PROVEN_GAIN
+    assert sum(item.growth.gain or 0 for item in rounds[:12]) > 10 * MIN_PROVEN_GAIN
 
 
 def test_copies_of_a_column_do_not_make_the_steps_overshoot():

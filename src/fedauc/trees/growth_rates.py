@@ -29,15 +29,11 @@ class GrowthRates(NamedTuple):
 FRAUD_ROW_COUNTS = 40_000, 640_000
 RATES = (
     GrowthRates(0.7, 0.25, 2, 4000, 0, 0.6, 16_000, 100, 256, 30, 8),
-    GrowthRates(0.95, 0.5, 5, 1500, 2, 0.2, 40_000, 1600, 800, 300, 50),
+    GrowthRates(0.95, 0.5, 5, 1500, 2, 0.2, 40_000, 400, 800, 300, 50),
 )
 
 
-def compute_job_size(fraud_row_count: float) -> float:
-    """Return the position between `FRAUD_ROW_COUNTS`, from 0 to 1 on a logarithmic scale."""
-    return float(np.interp(np.log1p(fraud_row_count), np.log1p(FRAUD_ROW_COUNTS), (0, 1)))
-
-
 def compute_growth_rates(fraud_row_count: float) -> GrowthRates:
-    size = compute_job_size(fraud_row_count)
+    """Interpolate on a logarithmic scale between `FRAUD_ROW_COUNTS`."""
+    size = np.interp(np.log1p(fraud_row_count), np.log1p(FRAUD_ROW_COUNTS), (0, 1))
     return GrowthRates(*(float(np.interp(size, (0, 1), ends)) for ends in zip(*RATES, strict=True)))

@@ -13,7 +13,6 @@ from fedauc.trees.nodes import NO_COLUMN, unpack_masks
 from fedauc.trees.request import RoundRequest, Segments
 from fedauc.trees.state import Candidates, GrowerState
 
-MAX_LENGTH = 16_000  # Of the smallest jobs.
 NOMINAL_FRAUD_ROWS = 40_000  # With fewer, the probe count follows their square root.
 MIN_PROBE_COUNT = 40
 PROBE_COLUMN_COUNT = 14

@@ -59,7 +59,7 @@ def split_probes(
         noise_variances,
         sums.ridge,
     )
-    probes.column_gains[probe_indexes, columns] = gains.clip(max=MAX_STORED_GAIN)
+    probes.column_gains[probe_indexes, columns] = gains.clip(max=MAX_STORED_GAIN).round()
     segments, priorities = _select_segments(state, request, sums, gains, rates)
     totals = np.add.reduceat(cell_sums, starts[:-1], axis=1)
     node_masses = np.bincount(probe_indexes, totals[1]) / request.segment_counts

@@ -16,8 +16,6 @@ from fedauc.trees.nodes import MASK_BYTES, MAX_DEPTH, NO_COLUMN, Nodes
 
 FORMAT_VERSION = 2
 MIN_LARGE_VOCABULARY_BINS = 32
-# The stage has found a gain once its total equals that of this many rounds with this gain.
-TRIAL_ROUND_COUNT, MIN_TRIAL_GAIN = 8, 0.001
 
 
 class Candidates(msgspec.Struct, frozen=True):
@@ -103,9 +101,6 @@ class GrowerState(msgspec.Struct, kw_only=True):
     def column_weights(self) -> NDArray[np.float64]:
         """By column: how much of the search its earlier gains deserve."""
         return np.asarray(np.sqrt(self.column_totals / self.column_totals.mean()) + 0.2)
-
-    def has_found_gain(self) -> bool:
-        return sum(self.gains) >= TRIAL_ROUND_COUNT * MIN_TRIAL_GAIN
 
     def create_generator(self, purpose: int) -> np.random.Generator:
         return np.random.default_rng([self.seed, self.round_index, purpose])
