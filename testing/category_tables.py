@@ -4,9 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
-from msgspec.structs import replace
 
-from fedauc.client.model_file import TrainedModel
 from fedauc.data.features.value_matching import KeyRules, ValueMatcher
 
 
@@ -24,9 +22,3 @@ def compute_digests(texts: Sequence[str], bit_count: int) -> tuple[int, ...]:
     """Return the values that release 0.3 stored in place of rare `texts`."""
     hash_text, modulus = ValueMatcher((), 0, KeyRules(False, False)).hash_text, 1 << bit_count
     return tuple(modulus + hash_text(text) % modulus for text in texts)
-
-
-def remove_long_hashes(model: TrainedModel) -> TrainedModel:
-    """Return the model as release 0.5.0 reads it. All its features must be categorical."""
-    features = tuple(replace(f, has_long_hashes=False) for f in model.feature_spec.features)
-    return replace(model, feature_spec=replace(model.feature_spec, features=features))

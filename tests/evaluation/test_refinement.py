@@ -1,18 +1,14 @@
-from itertools import count
-
-import msgspec
 import numpy as np
 import pytest
 from sklearn.metrics import roc_auc_score
 
 from fedauc.evaluation.figures import compute_figures
 from fedauc.evaluation.layout import MAX_SEGMENT_COUNT
-from fedauc.evaluation.refinement import MAX_AUC_ERROR, MAX_CELL_COUNT, refine_layout
+from fedauc.evaluation.refinement import MAX_AUC_ERROR, MAX_CELL_COUNT
 from fedauc.evaluation.validity import create_vectors
 from fedauc.protocol.member_messages import MAX_UPDATE_BYTES
 from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES
-from fedauc.training.member.evaluation import count_rows
-from testing.count_sums import METRICS, create_rows, get_counts
+from testing.count_sums import METRICS, create_rows
 from tests.evaluation.sequences import count_until_refined, create_first_layout, draw_clustered_rows
 
 
@@ -44,7 +40,6 @@ def test_one_segment_of_nearly_equal_scores_is_refined_within_the_size_of_an_upd
     expected = roc_auc_score(labels[segments == 0], rows.scores[segments == 0])
     assert compute_figures(layout, sums.segments[:, 0]).auc == pytest.approx(expected, abs=2e-4)
     assert sums.values.nbytes < 0.8 * MAX_UPDATE_BYTES
-    assert b"segment_edges" not in msgspec.msgpack.encode(layout)  # Release 0.5.0 would decline.
 
 
 @pytest.mark.parametrize("seed", range(1000, 1015))
@@ -67,22 +62,6 @@ def test_segments_with_different_narrow_ranges_have_the_usual_error():
         assert abs(figures.auc - expected) - 1e-12 <= figures.max_auc_error <= MAX_AUC_ERROR
         is_alert = rows.scores[segments == index, None] > [x.score for x in figures.thresholds]
         assert [x.alert_rate for x in figures.thresholds] == is_alert.mean(axis=0).tolist()
-
-
-def test_members_that_need_shared_edges_get_an_accurate_auc_before_they_decline():
-    """Members of release 0.5.0 decline a layout with `segment_edges`."""
-    generator, labels = np.random.default_rng(0), np.arange(30_000) < 3000
-    segments = generator.integers(MAX_SEGMENT_COUNT, size=len(labels))
-    rows = create_rows(labels, segments / 32 + 2e-6 * generator.normal(labels))
-    rows = rows._replace(segment_indexes=segments)
-    first_layout = layout = create_first_layout(generator, MAX_SEGMENT_COUNT)
-    for number in count(1):
-        sums = get_counts(layout, count_rows(layout, rows, None))
-        refined = refine_layout(layout, sums, first_layout, number)
-        if refined is None or refined.segment_edges:
-            break
-        layout = refined
-    assert compute_figures(layout, sums.histograms).max_auc_error <= MAX_AUC_ERROR
 
 
 def test_screening_vectors_of_the_most_cells_fit_in_a_message():

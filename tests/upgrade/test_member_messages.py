@@ -7,17 +7,12 @@ import lzma
 
 import msgspec
 import pytest
-import zstandard
-from msgspec.structs import replace
 
-from fedauc.data.features.spec import CategoricalFeature
-from fedauc.data.features.split import Split, SplitRule
 from fedauc.errors import FedaucError
 from fedauc.member.promoted_model import ModelFile, PromotionFollower
 from fedauc.protocol import member_messages as messages
-from fedauc.protocol.compressed_spec import compress_spec
 from fedauc.protocol.features import MEMBER_FEATURES
-from fedauc.protocol.promoted_model import PromotedModel, decode_stored_model, encode_stored_model
+from fedauc.protocol.promoted_model import PromotedModel
 from fedauc.protocol.stored_model import StoredModel
 from fedauc.training.contract.interface import MemberPlan
 from fedauc.wire import IGNORABLE_FIELDS_KEY
@@ -88,36 +83,3 @@ def test_promoted_model_with_fields_of_a_newer_release_is_written_once_or_refuse
 def test_no_struct_has_positional_fields(message_type):
     _, components = msgspec.json.schema_components([message_type])
     assert components and not [name for name, item in components.items() if item["type"] == "array"]
-
-
-def test_rules_that_only_match_further_spellings_are_ignorable():
-    model = decode_stored_model(list_messages(PromotedModel)[-1].data)
-    feature = CategoricalFeature("name", ("a",), bucket_count=4)
-    rule = SplitRule((), None, 0.75, time_column="time")
-    old_spec = replace(
-        model.feature_spec, features=(feature,), split=Split((rule,)), member_rule=rule
-    )
-    spec = replace(
-        old_spec,
-        features=(replace(feature, key_form="NFKC", has_long_hashes=True),),
-        expands_float_ids=True,
-    )
-    rule = replace(rule, time_zone="America/Lima", keeps_float_ids=True, id_format="17")
-    spec = replace(spec, split=Split((rule,)), member_rule=rule)
-    old_fields = msgspec.msgpack.decode(messages.encode_message(old_spec))
-    del old_fields["expands_float_ids"]
-    for old, data, omitted_fields in [
-        (
-            old_fields | {"split": None},
-            zstandard.decompress(compress_spec(spec)),
-            {"split.rules.id_format", "split.rules.keeps_float_ids", "split.rules.time_zone"},
-        ),
-        (
-            msgspec.msgpack.decode(messages.encode_message(model)) | {"feature_spec": old_fields},
-            encode_stored_model(replace(model, feature_spec=spec)),
-            set(),
-        ),
-    ]:
-        fields = msgspec.msgpack.decode(data)
-        ignorable_fields = set(fields.pop(IGNORABLE_FIELDS_KEY))
-        assert set(find_added_fields(old, fields)) == ignorable_fields - omitted_fields

@@ -1,5 +1,7 @@
 # A hidden value in a Unicode form of another length got another bucket
 
+> Superseded in whole or in part by [One interface for every kind of round](../../decisions/round-kinds.md).
+
 - **Found by:** an independent model tester.
 - **Symptom:** With merchants in half-width katakana, all 20,000 scores differed, and the AUC fell from 0.962 to 0.904.
 - **Cause:** The key was composed in NFC, and then mapped one character to one. So `ｶﾞ` stayed two characters, and `㈱` one.

@@ -1,5 +1,7 @@
 # Release 0.5.0 misread a new model in the held-out table's own spellings
 
+> Superseded by [One interface for every kind of round](../../decisions/round-kinds.md).
+
 - **Found by:** an independent model tester of the fix for [Unicode forms](hidden-value-unicode-forms.md).
 - **Symptom:** `predict` of 0.5.0, which ignores `key_form`, gave other scores without a warning. If 30% of the table's
   rows were in half-width katakana, the AUC on such rows was 0.689, against 0.890 with a model of 0.5.0. If three

@@ -137,7 +137,7 @@ def _count_alerts(layout: Layout, sums: CountVectors) -> tuple[list[float], NDAr
     """Return the keys and the values of `Amounts`, for each threshold and then for all rows."""
     scores = [*(threshold.score for threshold in layout.thresholds), -math.inf]
     alerts = [sums.histograms[0, first:].sum() for first in (*layout.first_alert_bins, 0)]
-    # A member of fedauc 0.5.0 does not count its rows with an amount, so all rows are compared too.
+    # A stored sum can lack the amount counts of members of 0.5.0, so all rows are compared too.
     return scores, np.array([sums.amount_row_counts[0], alerts]).T
 
 

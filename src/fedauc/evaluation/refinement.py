@@ -15,7 +15,6 @@ from fedauc.evaluation.layout import CountVectors, Layout, convert_from_ranks
 
 MAX_AUC_ERROR = 2e-4
 MAX_REFINEMENT_COUNT = 12
-SHARED_REFINEMENT_COUNT = 4  # These come first, because members of fedauc 0.5.0 decline the others.
 MAX_ADDED_EDGE_COUNT = 32_768  # Per refinement.
 ADDED_EDGE_SHARE = 7 / 8  # Of those that an update has room for.
 MAX_CELL_COUNT = 400_000  # Of all histograms of a class. Both classes fit in an update of 4 MiB.
@@ -40,13 +39,11 @@ def refine_layout(
     """
     if number > MAX_REFINEMENT_COUNT:
         return None
-    refined = _divide_bins(layout, sums, first_layout, number <= SHARED_REFINEMENT_COUNT)
+    refined = _divide_bins(layout, sums, first_layout)
     return add_absence_bin(refined) if refined and layout.has_absence_bin else refined
 
 
-def _divide_bins(
-    layout: Layout, sums: CountVectors, first_layout: Layout, shares_edges: bool
-) -> Layout | None:
+def _divide_bins(layout: Layout, sums: CountVectors, first_layout: Layout) -> Layout | None:
     histograms = np.concatenate([sums.histograms[:, None], sums.segments], axis=1)
     layouts = [layout, *layout.segment_layouts]
     errors = np.array([compute_tie_errors(x, histograms[:, i]) for i, x in enumerate(layouts)])
@@ -73,7 +70,7 @@ def _divide_bins(
 
     if not layout.segment_edges:
         shared, error = plan_edges(slice(None))
-        if shares_edges or error <= MAX_AUC_ERROR / 2 or not sums.segments.any():
+        if error <= MAX_AUC_ERROR / 2 or not sums.segments.any():
             return replace(layout, edges=convert_from_ranks(shared).tobytes())
     plans = [plan_edges(slice(index, index + 1))[0] for index in range(len(layouts))]
     length = max(map(len, plans))  # A repeated edge adds an empty bin.

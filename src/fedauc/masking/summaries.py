@@ -24,7 +24,6 @@ HEADER_DTYPE = np.dtype(
     ]
 )
 KEY_FIELDS = struct.Struct(f"<HHI{KEY_BYTES}s")  # The last four fields.
-ROTATION_FORMAT_VERSION = 5  # Of a member that omits the terms which are not due.
 MAX_ROUND_SCORE_COUNT = 2**20  # A version's scores then take at most 2 MiB of its log entry.
 _GRID_CODES = (np.arange(len(GRID)) * CODES_PER_POINT - MAX_SCORE_CODE).astype(np.int16)
 
@@ -38,7 +37,6 @@ class Summaries(NamedTuple):
     score_counts: Integers  # [update_count, 2]; 0 where the scores are not opened.
     score_codes: NDArray[np.int16]  # Concatenated by update, then by class.
     lacks_required_members: bool = False  # If so, the sum must stay closed. See `LeaderAggregator`.
-    follows_rotation: NDArray[np.bool_] | bool = False  # By update.
     earlier_terms: bytes = b""  # See `create_plan`. Empty if `lacks_required_members`.
     weight_ratios: Integers | None = None  # By update: the requested one.
 

@@ -5,21 +5,9 @@ import zstandard
 
 from fedauc.data.features.spec import FeatureSpec
 from fedauc.errors import FedaucError
-from fedauc.wire import decode_strictly, encode_instruction
+from fedauc.wire import decode_strictly
 
 MAX_SPEC_BYTES = 32 << 20
-# These only match further spellings, so a release without them still reads the held-out table's.
-IGNORABLE_SPEC_FIELDS = (
-    "expands_float_ids",
-    "features.has_long_hashes",
-    "features.key_form",
-    "member_rule.id_format",
-    "member_rule.keeps_float_ids",
-    "member_rule.time_zone",
-    "split.rules.id_format",
-    "split.rules.keeps_float_ids",
-    "split.rules.time_zone",
-)
 
 
 class InvalidSpecError(FedaucError):
@@ -29,7 +17,7 @@ class InvalidSpecError(FedaucError):
 def compress_spec(spec: FeatureSpec) -> bytes:
     """Omits the split, which members do not need and the announcement of a job does not have."""
     spec = msgspec.structs.replace(spec, split=None)
-    return zstandard.compress(encode_instruction(spec, IGNORABLE_SPEC_FIELDS))
+    return zstandard.compress(msgspec.msgpack.encode(spec))
 
 
 def decompress_spec(data: bytes) -> FeatureSpec:

@@ -9,7 +9,6 @@ from typing import Annotated
 
 import msgspec
 
-from fedauc.protocol.compressed_spec import IGNORABLE_SPEC_FIELDS
 from fedauc.protocol.message import Message, Number
 from fedauc.protocol.stored_model import StoredModel
 from fedauc.wire import decode_strictly, encode_instruction
@@ -36,8 +35,7 @@ NO_PROMOTION = PromotedModel(0, b"", b"")  # Sent only to a member that has a mo
 
 
 def encode_stored_model(model: StoredModel) -> bytes:
-    names = [f"feature_spec.{name}" for name in IGNORABLE_SPEC_FIELDS]
-    return encode_instruction(model, names + ["lineage"] * bool(model.lineage))
+    return encode_instruction(model, ["lineage"] * bool(model.lineage))
 
 
 def decode_stored_model(data: bytes) -> StoredModel:

@@ -9,9 +9,8 @@ import pytest
 from fedauc.api import Predictor, export_onnx, predict_table
 from fedauc.client.operator.evaluation_request import create_evaluation_settings
 from fedauc.data.encoding.text_matching import find_indexes
-from fedauc.data.features.spec import MAX_LOOKUP_VALUES
+from fedauc.data.features.spec import CategoricalFeature
 from fedauc.data.features.value_matching import KeyRules, ValueMatcher
-from testing.category_tables import remove_long_hashes
 from tests.client.support import catch_error, fit_model, run_onnx_outputs
 
 
@@ -66,24 +65,10 @@ def test_long_hashes_are_distinct_and_keep_the_buckets():
     np.testing.assert_array_equal(find_indexes(matcher, pa.array(texts)), expected)
 
 
-@pytest.mark.parametrize("template", ["{}", "{:06d}", "{}.00"])
-@pytest.mark.parametrize("other_count", [0, 200], ids=["indicators", "lookup values"])
-def test_release_without_long_hashes_reads_the_table_equally(tmp_path, template, other_count):
-    numbers = [int(code) for code in CODES if code.isdecimal()][::-1]
-    codes = list(map(template.format, [*numbers, *range(10_000, 10_000 + other_count)]))
-    old_model = remove_long_hashes(model := fit_codes(tmp_path, codes))
-    expected = score_codes(model, codes)
-    assert len(set(expected)) == len(codes)
-    np.testing.assert_array_equal(score_codes(old_model, codes), expected)
-    assert len(set(score_codes(old_model, list(map(str, numbers))))) == len(numbers)
-
-
-@pytest.mark.parametrize("template", ["{:06d}", "{}.00"])
-def test_release_without_long_hashes_misreads_one_plain_code_per_pair(tmp_path, template):
-    numbers = [int(code) for code in CODES if code.isdecimal()]
-    model, cells = fit_codes(tmp_path, list(map(template.format, numbers))), list(map(str, numbers))
-    is_equal = score_codes(remove_long_hashes(model), cells) == score_codes(model, cells)
-    assert is_equal.reshape(2, -1).any(axis=0).all()
+def test_code_that_release_0_6_0_listed_after_its_padded_spelling_has_that_input():
+    feature = CategoricalFeature("code", ("0120", "0201", "201"), has_long_hashes=True)
+    cells = pa.array(["0120", "120", "0201", "201"])
+    assert find_indexes(feature.get_matcher(), cells).tolist() == [0, 0, 1, 1]
 
 
 def test_default_segments_have_each_code_once(tmp_path):
@@ -91,8 +76,3 @@ def test_default_segments_have_each_code_once(tmp_path):
     assert catch_error(create_evaluation_settings, 1, spec, "code", [], None) is None
     values = create_evaluation_settings(1, spec, "code", [], None).segment_values
     assert sorted(map(int, values)) == [120, 201, 300]
-
-
-def test_spellings_do_not_exceed_the_limit_of_lookup_values(tmp_path):
-    model = fit_codes(tmp_path, [f"{number:05d}" for number in range(9000)])
-    assert len(model.feature_spec.features[0].lookup_values) == MAX_LOOKUP_VALUES

@@ -1,6 +1,5 @@
 """Small terms are sent in a third of the prompt rounds, and keep their weight and protection."""
 
-from dataclasses import replace
 from functools import cache
 from itertools import islice, pairwise
 
@@ -9,8 +8,6 @@ import numpy as np
 import pytest
 
 from fedauc.training.contract.broadcast import decode_broadcast
-from fedauc.training.contract.increments import JoinedBroadcast
-from fedauc.training.contract.request import read_envelope
 from fedauc.training.contract.rotation import ROTATION_PERIOD, compute_member_factors
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.leader.participation import Participation
@@ -48,21 +45,6 @@ def change_members(member_indexes, compute_update):
         return ChangedTrainer(trainer, compute_update) if is_changed else trainer
 
     return create_trainer
-
-
-def ignore_rotation(trainer, broadcast, version):
-    """Compute the update of a member that ignores the rotation."""
-
-    def remove_field(data):
-        fields = msgspec.msgpack.decode(data)
-        assert fields.pop("rotation")
-        return msgspec.msgpack.encode(fields)
-
-    if read_envelope(broadcast).kind == "network":
-        return trainer.compute_update(remove_field(broadcast), version)
-    joined = msgspec.msgpack.decode(broadcast, type=JoinedBroadcast)
-    joined = JoinedBroadcast(memoryview(remove_field(joined.broadcast)), joined.increments)
-    return trainer.compute_update(msgspec.msgpack.encode(joined), version)
 
 
 def run_job(
@@ -133,20 +115,6 @@ def test_failover_in_every_round_changes_nothing(results):
     assert [item.snapshot for item in resumed] == [item.snapshot for item in results]
 
 
-def test_members_that_ignore_the_rotation_train_in_every_round():
-    old_members = SMALL_MEMBERS[:6]
-    results = run_job(create_trainer=change_members(old_members, ignore_rotation), **BOTH_STAGES)
-    np.testing.assert_allclose(
-        list_relative_weights(results)[:, old_members], 1, rtol=WEIGHT_TOLERANCE
-    )
-    assert min(map(count_small_terms, results)) == (16, 16)
-
-
-def test_few_upgraded_members_do_not_rotate_because_differences_would_isolate_them():
-    results = run_job(5, change_members(SMALL_MEMBERS[:18], ignore_rotation))
-    assert {count_small_terms(result) for result in results} == {(36, 36)}
-
-
 @pytest.mark.parametrize("batch_rows", [20_000, 80_000])
 def test_class_with_a_noisy_sum_or_without_rows_for_larger_batches_is_not_rotated(batch_rows):
     snapshot = run_job(2, positive_batch_rows=batch_rows)[-1].snapshot
@@ -155,7 +123,7 @@ def test_class_with_a_noisy_sum_or_without_rows_for_larger_batches_is_not_rotate
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_member_gains_no_weight_by_any_choice_of_terms_and_formats(seed):
+def test_member_gains_no_weight_by_any_choice_of_terms(seed):
     generator, hostile_members = np.random.default_rng(seed), SMALL_MEMBERS[:6]
 
     def compute_update(trainer, broadcast, version):
@@ -167,7 +135,7 @@ def test_member_gains_no_weight_by_any_choice_of_terms_and_formats(seed):
             for index in range(ROTATION_PERIOD)
         )
         update = max(updates, key=lambda item: item.batch_sizes)
-        return replace(update, follows_rotation=generator.random() < 0.7)
+        return update if generator.random() < 0.7 else trainer.compute_update(broadcast, version)
 
     results = run_job(20, change_members(hostile_members, compute_update), seed=seed)
     excesses = (

@@ -67,10 +67,7 @@ class ValueMatcher:
         self.digest_moduli = sorted(moduli - {0}, reverse=True)
 
     def _redirect_aliases(self) -> None:
-        """An integer that follows another spelling of itself has an input only for release 0.5.0.
-
-        See `CategoricalColumn.insert_spellings`.
-        """
+        """Release 0.6.0 could list an integer after another spelling. Its input is unused."""
         first_indexes: dict[str, int] = {}
         for text, index in self.indexes_by_text.items():
             first_index = first_indexes.setdefault(self.compute_hashed_key(text), index)

@@ -6,7 +6,7 @@ rows.
 
 import re
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import numpy as np
 from msgspec.structs import replace
@@ -27,8 +27,8 @@ from fedauc.data.features.spellings import (
     compute_key,
     expand_java_code,
 )
-from fedauc.data.features.value_matching import KeyRules, Value, ValueMatcher
-from fedauc.data.fitting.inference import MAX_CATEGORIES, MAX_CODE_COUNT, MIN_CATEGORY_ROWS, Column
+from fedauc.data.features.value_matching import KeyRules, Value
+from fedauc.data.fitting.inference import MAX_CATEGORIES, MAX_CODE_COUNT, MIN_CATEGORY_ROWS
 
 MIN_CATEGORIES_PER_COLUMN = 8  # Raises MAX_CATEGORIES for a table with many text columns.
 # A column with more listed values has LARGE_COLUMN_CATEGORIES indicators.
@@ -54,9 +54,8 @@ def compute_min_listed_rows(row_count: int) -> float:
 class CategoricalColumn:
     """The values of a held-out column that a spec may have."""
 
-    def __init__(self, counts: Counter[str], is_public: bool, column: Column | None = None) -> None:
-        """Only `insert_spellings` reads `column`."""
-        self._counts, self._is_public, self._column = _expand_java_codes(counts), is_public, column
+    def __init__(self, counts: Counter[str], is_public: bool) -> None:
+        self._counts, self._is_public = _expand_java_codes(counts), is_public
         repeated = [text for text, count in self._counts.items() if count >= MIN_CATEGORY_ROWS]
         min_row_count = 0 if is_public else compute_min_listed_rows(counts.total())
         texts = [
@@ -87,40 +86,6 @@ class CategoricalColumn:
         return sorted(
             self.values[:width], key=lambda text: (compute_canonical_key(str(text)), text)
         )
-
-    def insert_spellings(
-        self, lists: Sequence[list[Value]], free_counts: Sequence[int]
-    ) -> list[int]:
-        """Insert the table's spelling before each new code that shares its short hash.
-
-        Release 0.5.0 ignores `has_long_hashes`, and tells such codes apart only as exact texts. The
-        plain code remains as an alias, whose input only that release uses and trains. The first
-        indicator of a hash gets no alias, because that release matches it in every spelling.
-        Return what remains of `free_counts`, the limits of the insertions into each of `lists`,
-        which are the indicators and the lookup values.
-        """
-        remaining_counts, matcher = list(free_counts), ValueMatcher((), 0, _KEY_RULES)
-        texts = [value for values in lists for value in values if isinstance(value, str)]
-        keys = set(map(matcher.compute_hashed_key, texts))
-        hash_counts = Counter(map(matcher.hash_text, keys))
-        first_indicators = {matcher.hash_text(v): v for v in lists[0][::-1] if isinstance(v, str)}
-        codes = {
-            text
-            for text in keys.intersection(self.values).difference(first_indicators.values())
-            if text.removeprefix("-").isdecimal() and hash_counts[matcher.hash_text(text)] > 1
-        }
-        if not (codes and self._column):
-            return remaining_counts
-        for spelling, _ in self._column.spelling_counts.most_common():
-            if (code := matcher.compute_hashed_key(spelling)) not in codes:
-                continue
-            codes.remove(code)
-            is_listable = len(spelling) <= MAX_TEXT_LENGTH and spelling not in texts
-            for index, values in enumerate(lists):
-                if is_listable and remaining_counts[index] > 0 and code in values:
-                    values.insert(values.index(code), spelling)
-                    remaining_counts[index] -= 1
-        return remaining_counts
 
     def request_bucket_count(self, has_lookup_weights: bool) -> int:
         """Return a power of two, so the count reveals only the magnitude of the value count."""
@@ -182,18 +147,12 @@ def create_categorical_features(
         current.append([value for value in column.values if value not in indicator_set])
     current = _truncate_lists(current, MAX_LOOKUP_VALUES)
     bucket_counts = share_buckets(list(columns.values()), True, [0] * len(columns))
-
-    features = []
-    free_counts = [
-        max_width - sum(map(len, indicators)),
-        MAX_LOOKUP_VALUES - sum(map(len, current)),
+    features = zip(columns.items(), indicators, current, bucket_counts, strict=True)
+    return [
+        column.create_feature(name, categories, lookup_values, bucket_count)
+        for (name, column), categories, lookup_values, bucket_count in features
+        if categories or lookup_values or bucket_count
     ]
-    for index, (name, column) in enumerate(columns.items()):
-        arguments = indicators[index], current[index], bucket_counts[index]
-        free_counts = column.insert_spellings(arguments[:2], free_counts)
-        if any(arguments):
-            features.append(column.create_feature(name, *arguments))
-    return features
 
 
 def share_buckets(

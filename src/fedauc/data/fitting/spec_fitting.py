@@ -71,9 +71,16 @@ def fit_spec(
     if not features:
         raise DataError("no column is usable as a feature", batches[0].path, detail=str(reasons))
     try:
-        return settings.create_spec(features, reasons)
+        spec = settings.create_spec(features, reasons)
     except ValueError as error:
         raise DataError(f"{error}; list columns in features.ignore", batches[0].path) from error
+    return replace(spec, features=tuple(map(_set_key_form, spec.features)))
+
+
+def _set_key_form(feature: Feature) -> Feature:
+    """Give a hidden value one hash in all Unicode forms."""
+    has_hashes = isinstance(feature, CategoricalFeature) and feature.has_unlisted_values
+    return replace(feature, key_form="NFKC") if has_hashes else feature
 
 
 def fit_features(
@@ -99,14 +106,14 @@ def fit_features(
         column, key = Column(batches, name), normalize_column_name(name)
         is_public = key in public_keys
         if key in categorical_keys:
-            return CategoricalColumn(column.count_categories(), is_public, column)
+            return CategoricalColumn(column.count_categories(), is_public)
         if key in numeric_keys:
             return _fit_numeric(name, column.require_numbers())
         if key in inherited_reasons:
             raise UnusableColumnError(inherited_reasons[key])
         if not isinstance(values := infer_column(column), Counter):
             return _fit_numeric(name, values)
-        item = CategoricalColumn(values, is_public, column)
+        item = CategoricalColumn(values, is_public)
         if may_be_quantity(column):
             with suppress(UnusableColumnError):  # Long codes can all be equal as float32.
                 min_listed_rows = compute_min_listed_rows(values.total())

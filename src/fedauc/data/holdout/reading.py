@@ -24,7 +24,6 @@ from fedauc.data.features.spec import (
 from fedauc.data.features.split import resolve_reference_fraction
 from fedauc.data.fitting.coverage import inherit_spec, require_same_settings
 from fedauc.data.fitting.inference import TableBatches, is_named_as_code
-from fedauc.data.fitting.key_forms import select_key_forms
 from fedauc.data.fitting.profiling import profile_table
 from fedauc.data.fitting.spec_fitting import fit_spec
 from fedauc.data.holdout.csv_confirmation import confirm_header
@@ -141,7 +140,7 @@ def read_holdout(
             spec = inherit_spec(rows[0], columns, feature_settings, parent_spec)
         else:
             reasons = replaced_spec.ignored_columns if replaced_spec else {}
-            spec = select_key_forms(fit_spec(rows[0], columns, feature_settings, reasons), *rows)
+            spec = fit_spec(rows[0], columns, feature_settings, reasons)
         if id_column in spec.ignored_columns:
             reasons = spec.ignored_columns | {id_column: "it is the id_column"}
             spec = msgspec.structs.replace(spec, ignored_columns=reasons)

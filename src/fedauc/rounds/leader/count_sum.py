@@ -5,19 +5,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fedauc.evaluation.disclosure import (
-    Openings,
-    select_opened_counts,
-)
-from fedauc.evaluation.holders import (
-    find_shared_parts,
-    take_absences,
-    write_absences,
-)
+from fedauc.evaluation.disclosure import Openings, select_opened_counts
+from fedauc.evaluation.holders import find_shared_parts, take_absences, write_absences
 from fedauc.evaluation.layout import CountVectors, Layout
-from fedauc.evaluation.validity import (
-    UNIT_NORMS,
-)
+from fedauc.evaluation.validity import UNIT_NORMS
 from fedauc.masking.codec import UpdateCodec
 from fedauc.masking.leader import LeaderAggregator
 from fedauc.masking.plan import Integers
@@ -26,9 +17,7 @@ from fedauc.rounds.leader.driver import Steps
 from fedauc.rounds.leader.epochs import Epochs
 from fedauc.rounds.leader.masked_sum import MaskedSum
 from fedauc.rounds.messages.role_messages import OpenWithheld, RoleResult, WithheldShare
-from fedauc.rounds.state.records import (
-    Masking,
-)
+from fedauc.rounds.state.records import Masking
 from fedauc.training.contract.interface import OpenedSum
 
 

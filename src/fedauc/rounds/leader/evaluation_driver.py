@@ -20,10 +20,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_128_hexdigest
 
 from fedauc.evaluation.differences import RowCounts, count_differing_rows, find_isolation
-from fedauc.evaluation.disclosure import (
-    OpeningHistory,
-    describe_parts,
-)
+from fedauc.evaluation.disclosure import OpeningHistory, describe_parts
 from fedauc.evaluation.figures import (
     add_weighted_recalls,
     compute_drift,
@@ -56,12 +53,7 @@ from fedauc.rounds.leader.epochs import Epochs
 from fedauc.rounds.leader.job_driver import JobDriver
 from fedauc.rounds.leader.sum_round import EpochContext, SumRequest, SumResult
 from fedauc.rounds.policy.quorum import CLASS_NAMES, join_names
-from fedauc.rounds.state.records import (
-    EvaluationCommitted,
-    Record,
-    SumAnnounced,
-    UpdateRecord,
-)
+from fedauc.rounds.state.records import EvaluationCommitted, Record, SumAnnounced, UpdateRecord
 from fedauc.training.contract.interface import Snapshot, TrainingError
 
 READ_RETRY_SECONDS = 0.5

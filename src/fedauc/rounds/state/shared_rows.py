@@ -53,7 +53,7 @@ class SharedRowCounter(msgspec.Struct):
     ) -> _MemberMatches:
         """No member's matches count for more than its ceiling, or cancel those of the others."""
         reported_count = count_affected_rows(report, SHARED_ROWS, ceilings)
-        if (sample := report.filter_matches) is None:  # As from a member of fedauc 0.5.
+        if (sample := report.filter_matches) is None:
             return _MemberMatches(reported_count)
         fraud_count = min(report.row_counts[0], (ceilings or report.row_counts)[0])
         sample_size = min(sample.row_count, fraud_count)

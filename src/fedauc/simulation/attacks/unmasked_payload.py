@@ -22,11 +22,9 @@ def encode_update(update: LocalUpdate) -> bytes:
     return b"".join([update.encode_header(FORMAT_VERSION), *fields])
 
 
-def decode_update(
-    payload: bytes, encoded_length: int, follows_rotation: bool = False
-) -> LocalUpdate:
+def decode_update(payload: bytes, encoded_length: int) -> LocalUpdate:
     """Return the update in an unmasked `payload`, or raise `MalformedUpdateError`."""
-    row_counts, batch_sizes, score_counts = admit_header(payload, FORMAT_VERSION, follows_rotation)
+    row_counts, batch_sizes, score_counts = admit_header(payload, FORMAT_VERSION)
     class_indexes = np.flatnonzero(batch_sizes)
     value_count = len(class_indexes) * encoded_length
     expected_bytes = HEADER.size + 2 * (value_count + sum(score_counts))
@@ -43,5 +41,4 @@ def decode_update(
     score_codes = codes[: score_counts[0]], codes[score_counts[0] :]
     for class_codes in score_codes:
         admit_score_codes(class_codes)
-    fields = row_counts, batch_sizes, gradients, score_codes
-    return LocalUpdate(*fields, follows_rotation=follows_rotation)
+    return LocalUpdate(row_counts, batch_sizes, gradients, score_codes)

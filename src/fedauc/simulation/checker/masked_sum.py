@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 PAYLOAD_HEADER = struct.Struct("<I2I2H2HH2xI32s")
-PAYLOAD_FORMAT_VERSIONS = 4, 5
+PAYLOAD_FORMAT_VERSION = 6
 MIN_GROUP_ROWS = 32
 HISTOGRAM_BYTES = 1026
 TYPICAL_NORM = 2**13
@@ -67,7 +67,7 @@ def unmask_payload(
             counts = np.frombuffer(read_field(HISTOGRAM_BYTES), np.uint8)
             mask = np.frombuffer(expand_stream(2 + index, HISTOGRAM_BYTES), np.uint8)
             payload.histograms[index] = (mask - counts if is_helper_route else counts - mask)[:-1]
-    if header[0] not in PAYLOAD_FORMAT_VERSIONS or offset != len(data):
+    if header[0] != PAYLOAD_FORMAT_VERSION or offset != len(data):
         raise ValueError(f"a payload has the header {header} and {len(data)} bytes")
     return payload
 

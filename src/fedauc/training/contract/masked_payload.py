@@ -17,12 +17,7 @@ from fedauc.masking.codec import UpdateCodec
 from fedauc.masking.plan import Route
 from fedauc.masking.shares import MaskShare, TermKind, UpdateShare, get_term_kinds
 from fedauc.masking.streams import HISTOGRAM_BYTES, KEY_BYTES, KeyPair, MaskStream, Ring
-from fedauc.masking.summaries import (
-    HEADER_DTYPE,
-    KEY_FIELDS,
-    ROTATION_FORMAT_VERSION,
-    compute_histogram,
-)
+from fedauc.masking.summaries import HEADER_DTYPE, KEY_FIELDS, compute_histogram
 from fedauc.training.contract.payload import (
     HEADER,
     LocalUpdate,
@@ -31,7 +26,7 @@ from fedauc.training.contract.payload import (
     admit_score_codes,
 )
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 6
 
 
 class Masker:
@@ -75,8 +70,7 @@ class Masker:
 
     def _encode_header(self, update: LocalUpdate, route: Route, key: bytes) -> bytes:
         key_fields = KEY_FIELDS.pack(route, update.weight_ratio, self._key_tags[route], key)
-        format_version = ROTATION_FORMAT_VERSION if update.follows_rotation else FORMAT_VERSION
-        return update.encode_header(format_version) + key_fields
+        return update.encode_header(FORMAT_VERSION) + key_fields
 
     def _mask_values(
         self, update: LocalUpdate, version: int, gradient_norms: tuple[float, float], route: Route
@@ -158,9 +152,7 @@ def admit_helper_payload(payload: bytes, encoded_length: int) -> tuple[int, Mask
 
 
 def _admit_masked_header(payload: bytes) -> tuple[list[int], tuple[int, int], int, int, bytes]:
-    follows_rotation = int.from_bytes(payload[:4], "little") == ROTATION_FORMAT_VERSION
-    format_version = ROTATION_FORMAT_VERSION if follows_rotation else FORMAT_VERSION
-    _, batch_sizes, score_counts = admit_header(payload, format_version, follows_rotation)
+    _, batch_sizes, score_counts = admit_header(payload, FORMAT_VERSION)
     if len(payload) < HEADER_DTYPE.itemsize:
         raise MalformedUpdateError(f"the payload's {len(payload)} bytes do not hold a key")
     route, _, key_tag, key = KEY_FIELDS.unpack_from(payload, HEADER.size)

@@ -24,14 +24,15 @@ class MalformedUpdateError(FedaucError):
 
 @dataclass(slots=True)
 class LocalUpdate:
-    """Per class, fraud first. A class with a batch size of 0 has no gradient or scores."""
+    """Per class, fraud first. A class with a batch size of 0 has no gradient or scores.
+
+    That is a class without rows, or one whose term is not due.
+    """
 
     row_counts: tuple[int, int]
     batch_sizes: tuple[int, int]
     gradients: NDArray[np.float32]  # [2, encoded_length]: each class's mean loss gradient.
     score_codes: tuple[NDArray[np.int16], NDArray[np.int16]]  # See `quantize_scores`.
-    # The member obeys the broadcast's `Rotation`, so a class with rows may have no batch.
-    follows_rotation: bool = field(default=False, kw_only=True)
     weight_ratio: int = field(default=1, kw_only=True)  # See `request_weight_ratio`.
 
     def encode_header(self, format_version: int) -> bytes:
@@ -53,9 +54,7 @@ class LocalUpdate:
         return values
 
 
-def admit_header(
-    payload: bytes, format_version: int, follows_rotation: bool = False
-) -> list[tuple[int, int]]:
+def admit_header(payload: bytes, format_version: int) -> list[tuple[int, int]]:
     """Return the row counts, batch sizes and score counts, or raise `MalformedUpdateError`."""
     if len(payload) < HEADER.size:
         raise MalformedUpdateError(f"the payload's {len(payload)} bytes do not hold a header")
@@ -64,12 +63,10 @@ def admit_header(
         raise MalformedUpdateError(f"the payload format is {header[0]}, not {format_version}")
     counts = [header[1:3], header[3:5], header[5:7]]
     for row_count, batch_size, score_count in zip(*counts, strict=True):
-        min_count = min(batch_size if follows_rotation else row_count, 1)
-        if not min_count <= score_count <= batch_size <= min(row_count, MAX_BATCH_ROWS):
+        if not min(batch_size, 1) <= score_count <= batch_size <= min(row_count, MAX_BATCH_ROWS):
             raise MalformedUpdateError(
                 f"row_count {row_count}, batch_size {batch_size} and score_count {score_count} "
-                f"are neither all 0, nor positive and non-increasing with batch_size at most "
-                f"{MAX_BATCH_ROWS}"
+                f"increase, or batch_size exceeds {MAX_BATCH_ROWS}, or a batch has no score"
             )
     return counts
 

@@ -279,7 +279,7 @@ class SumPlanner(ABC, Generic[Prepared]):
             rules.rotation,
             rules.round_index,
             member_indexes,
-            summaries.follows_rotation & ~self.screening.find_implicated(member_indexes),
+            ~self.screening.find_implicated(member_indexes),
             self.participation.compute_class_totals(),
         )
         decision = self.imputation.record_decision(summaries.member_indexes, decision)

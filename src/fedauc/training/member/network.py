@@ -16,10 +16,7 @@ from fedauc.training.contract.fraud_weights import draw_priorities, request_weig
 from fedauc.training.contract.imputation import impute_rows
 from fedauc.training.contract.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, LocalUpdate
 from fedauc.training.contract.rotation import compute_member_factors
-from fedauc.training.member.batches import (
-    compute_sampling_rate,
-    select_batch_indexes,
-)
+from fedauc.training.member.batches import compute_sampling_rate, select_batch_indexes
 from fedauc.training.member.data import MemberData
 from fedauc.training.member.hard_negatives import HardNegativeSampler
 from fedauc.training.member.shared_scores import MAX_REUSE_ROUND_COUNT, hide_scores
@@ -75,12 +72,7 @@ class NetworkMember:
         if broadcast.sum_noise:
             broadcast.sum_noise.add_noise(gradients, self._row_counts, generator)
         fields = (batch_sizes[0], batch_sizes[1]), gradients, (codes[0], codes[1])
-        return LocalUpdate(
-            self._row_counts,
-            *fields,
-            follows_rotation=bool(broadcast.rotation),
-            weight_ratio=self._weight_ratio,
-        )
+        return LocalUpdate(self._row_counts, *fields, weight_ratio=self._weight_ratio)
 
     def _select_class_batch(
         self,
