@@ -214,7 +214,7 @@ def measure_rate_auc(seed, cell_count, change_tables=None, false_folds=(), skipp
         counts.sums.append(
             (tables + step_tables)[:, : cell_count * (fold_index not in skipped_folds)]
         )
-    columns = create_statistic_columns(counts, step_rows)
+    columns = create_statistic_columns(counts, step_rows, {})
     if len(columns) < 3:
         return 0.5
     bins = columns[2].get_bins().astype(np.float32)

@@ -30,18 +30,23 @@ Vector = NDArray[np.float64]
 
 
 def create_columns(
-    features: Sequence[FeatureInputs], class_rows: Sequence[FloatArray]
+    features: Sequence[FeatureInputs],
+    class_rows: Sequence[FloatArray],
+    kept_columns: Sequence[Column] = (),
 ) -> tuple[list[Column], list[FeatureInputs]]:
     """Also return the features whose vocabulary is too large to be known from these rows.
 
-    Both classes have equal weight in a quantile.
+    Both classes have equal weight in a quantile. A numeric one of `kept_columns` keeps its edges.
     """
     rows = np.concatenate(class_rows)
     weights = np.concatenate([np.full(len(item), 1 / max(len(item), 1)) for item in class_rows])
     columns: list[Column] = []
+    kept = {item.input_index: item for item in kept_columns if isinstance(item, NumericColumn)}
     large_features = []
     for feature in features:
-        if feature.value_input != NO_INPUT:
+        if feature.value_input in kept:
+            columns.append(kept[feature.value_input])
+        elif feature.value_input != NO_INPUT:
             is_present = np.ones(len(rows), np.bool_)
             if feature.missing_input != NO_INPUT:
                 is_present = rows[:, feature.missing_input] == 0

@@ -3,6 +3,7 @@
 Invariant: with the committed request, it determines the stage's continuation on any replica.
 """
 
+import zlib
 from collections.abc import Sequence
 from typing import Self
 
@@ -10,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.trees.columns import FeatureInputs
+from fedauc.trees.columns import CategoryColumn, Column, FeatureInputs
 from fedauc.trees.encoding import decode_value, encode_value
 from fedauc.trees.nodes import MASK_BYTES, MAX_DEPTH, NO_COLUMN, Nodes
 
@@ -73,6 +74,22 @@ class Counts(msgspec.Struct):
     cell_counts: list[int] = []  # By feature. See `count_tables.py`.
 
 
+class ColumnEdges(msgspec.Struct, frozen=True):
+    """The edges of a counted column. A chain of warm starts keeps those of its first job."""
+
+    edges: list[float]  # Logarithms of a frequency or of a fraud rate.
+    checksum: int  # Of the newest column with these edges.
+
+
+LevelEdges = dict[str, ColumnEdges]  # By the feature's inputs and the statistic's name.
+
+
+def compute_checksum(column: Column) -> int:
+    """A finished ensemble's column has the same checksum, although it lacks `fold_bins`."""
+    assert isinstance(column, CategoryColumn)
+    return zlib.crc32(column.bins, column.min_input_width)
+
+
 class GrowerState(msgspec.Struct, kw_only=True):
     format_version: int = FORMAT_VERSION
     seed: int
@@ -87,6 +104,8 @@ class GrowerState(msgspec.Struct, kw_only=True):
     leaves: Candidates  # The children of the last round's splits. They have no values yet.
     queue: Candidates
     counts: Counts | None = None
+    level_edges: LevelEdges = {}
+    network_weight: float = 1.0
     gains: list[float] = []  # By round: see `grower.py`.
     # bool [column_count, 2, BIN_COUNT]: the sums lack the bin's rows of that class.
     distorted_bins: np.ndarray

@@ -259,7 +259,7 @@ def test_only_an_implausible_norm_makes_all_members_suspects(consortium, results
     assert snapshot.suspects == list(range(len(consortium.members)))
 
 
-def test_warm_start_replaces_the_rules(consortium, results):
+def test_warm_start_from_a_network_alone_grows_its_own_rules(consortium, results):
     weights, ensemble = results[-1].get_model()
     *_, final = run_rounds(consortium, SETTINGS, initial_weights=weights)
     rule_counts = [len(decode_ensemble(item).values) for item in (ensemble, final.get_model()[1])]

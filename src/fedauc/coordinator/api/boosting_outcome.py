@@ -10,12 +10,14 @@ class BoostingTracker:
 
     def __init__(self) -> None:
         self.outcome: BoostingOutcome | None = None
-        self._network: tuple[int, Metrics]
+        self._network: tuple[int, Metrics] | None = None
 
     def add_version(self, record: VersionCommitted) -> None:
         if (rule_count := record.snapshot.rule_count) is None:
             self._network = record.version, record.metrics
             return
+        # A warm start can keep its parent's network. Its first version then has no new rule.
+        self._network = self._network or (record.version - 1, record.metrics)
         (version, network), metrics = self._network, record.metrics
         recalls = network.recall_at_0_1_percent, metrics.recall_at_0_1_percent
         is_network_alone = record.snapshot.is_final and not rule_count

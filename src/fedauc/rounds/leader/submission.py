@@ -135,6 +135,7 @@ def read_snapshot_inputs(
         raise SubmissionError(f"warm_start_version={parent.version} has another [model] table")
     if parent and _describe_inputs(parent.feature_spec) != _describe_inputs(request.feature_spec):
         raise SubmissionError(f"warm_start_version={parent.version} has other features")
+    plan = reader.add_parent_rules(plan, parent_version)
     chunks = [
         proposed_chunks.get(digest) or reader.read_chunk(state.chunk_indexes[digest])
         for digest in request.list_reference_digests()

@@ -93,7 +93,8 @@ class TrainingDriver(JobDriver):
             (job.chunk_indexes[digest] for digest in job.chunk_digests),
             lambda chunk: get_chunk_part(chunk) != Part.REPORT,
         )
-        arguments = job.plan, state.version, snapshot, pool, chunks, increments
+        plan = reader.add_parent_rules(job.plan, state.jobs[-1].parent_version)
+        arguments = plan, state.version, snapshot, pool, chunks, increments
         task = partial(environment.engine.create_trainer, *arguments)
         self._trainer = yield from run_task(environment, task)
 

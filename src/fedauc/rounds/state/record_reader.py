@@ -37,7 +37,7 @@ from fedauc.rounds.state.records import (
 )
 from fedauc.rounds.state.replicated_state import NotFoundError
 from fedauc.training.contract.incremental_scores import assemble_model
-from fedauc.training.contract.interface import Snapshot, TrainingError
+from fedauc.training.contract.interface import Snapshot, TrainingError, TrainingPlan
 
 MAX_READ_BYTES = 16 << 20  # Of chunks, in one callback of the event loop.
 
@@ -169,6 +169,14 @@ class RecordReader:
             assert isinstance(record, VersionCommitted) and record.snapshot.increments
             increments = record.snapshot.increments + increments
         return increments
+
+    def add_parent_rules(self, plan: TrainingPlan, parent_version: int | None) -> TrainingPlan:
+        """Only a job's last version has an `ensemble`, so no other passes on its rules."""
+        record = self.read_version(parent_version)[0] if parent_version else None
+        if not isinstance(record, VersionCommitted):
+            return plan
+        ensemble, level_edges = record.snapshot.ensemble, record.snapshot.level_edges
+        return replace(plan, parent_ensemble=ensemble, parent_level_edges=level_edges)
 
     def read_model(self, version: int) -> StoredModel:
         record, digest = self.read_version(version)

@@ -164,6 +164,7 @@ class LogChecker:
             record.snapshot,
             evaluated_version=record.evaluation.version if record.evaluation else None,
         )
+        self.increments.start_job(record, self._version)
         self._update_membership()
         self._publish_model(record.snapshot)
 

@@ -70,6 +70,7 @@ class JobSpec(msgspec.Struct):
     negative_batch_rows: int
     max_score_age: int
     pool_capacity: int
+    warm_start_version: int | str | None = None
     model_name: str = DEFAULT_MODEL
 
 

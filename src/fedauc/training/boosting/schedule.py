@@ -11,10 +11,16 @@ MIN_PROVEN_GAIN = 0.008  # With a smaller total, the validation rows must confir
 # A split needs a member's rows in one round, and its rule's value needs them in the next.
 SLOW_MEMBER_ROUND_COUNT = 12
 PROMPT_RULE = StoppingRule(0, WINDOW_SIZE, MIN_GAIN)
+# A stage that keeps the network and the rules only follows one day's drift. Its search needs these
+# rounds to find that drift, and a larger gain shows a change that deserves more of them.
+WARM_START_RULE = StoppingRule(14, WINDOW_SIZE, 0.002)
 WAITING_RULE = StoppingRule(SLOW_MEMBER_ROUND_COUNT, 1, float("inf"))
 
 
-def create_schedule(min_round_count: int, round_limit: int) -> Schedule:
+def create_schedule(
+    min_round_count: int, round_limit: int, keeps_network: bool = False
+) -> Schedule:
     waiting_count = min(max(round_limit // 6, MIN_WAITING_ROUND_COUNT), SLOW_MEMBER_ROUND_COUNT)
-    rules = (PROMPT_RULE, PROMPT_RULE, WAITING_RULE) if min_round_count < round_limit else ()
+    rule = WARM_START_RULE if keeps_network else PROMPT_RULE
+    rules = (rule, rule, WAITING_RULE) if min_round_count < round_limit else ()
     return Schedule(rules, [0, round_limit - waiting_count, round_limit], min_round_count)

@@ -9,7 +9,9 @@ import numpy as np
 from fedauc.algorithms.model import FloatArray, Model, compute_precise_scores
 from fedauc.training.contract.increments import Increment, Increments
 from fedauc.training.contract.interface import Snapshot
+from fedauc.trees.encoding import decode_value
 from fedauc.trees.ensemble import Ensemble, decode_ensemble, encode_ensemble, join_ensembles
+from fedauc.trees.kept_rules import RuleMap
 from fedauc.trees.rows import ScoredRows
 from fedauc.wire import decode_strictly
 
@@ -29,7 +31,12 @@ def join_increments(increments: EncodedIncrements) -> Ensemble:
 
 @lru_cache(maxsize=2)  # The members of one process share the decoded arrays.
 def _decode_increment(data: bytes) -> Ensemble:
-    return decode_ensemble(decode_strictly(data, Increment).ensemble)
+    increment = decode_strictly(data, Increment)
+    ensemble = decode_ensemble(increment.ensemble)
+    if not increment.rule_map:
+        return ensemble
+    rule_map, parent = decode_value(increment.rule_map, RuleMap), increment.parent_ensemble
+    return join_ensembles([ensemble, rule_map.create_increment(decode_ensemble(parent))])
 
 
 def split_model(weights: bytes, ensemble: Ensemble) -> Increments:

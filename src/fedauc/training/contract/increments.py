@@ -11,9 +11,12 @@ import msgspec
 Increments = tuple[bytes, ...]  # Each is an encoded `Increment`.
 
 
-class Increment(msgspec.Struct, frozen=True):
+class Increment(msgspec.Struct, frozen=True, omit_defaults=True):
     ensemble: bytes  # An encoded `Ensemble`, with the columns and rules to add.
     weights: bytes = b""  # In the first increment only: those of the network.
+    # One increment of a warm start also adds the rules that this `RuleMap` keeps of that ensemble.
+    parent_ensemble: bytes = b""
+    rule_map: bytes = b""
 
 
 class JoinedBroadcast(msgspec.Struct, frozen=True):

@@ -56,6 +56,9 @@ class TrainingPlan(msgspec.Struct, frozen=True, dict=True):
     feature_inputs: tuple[FeatureInputs, ...] = ()  # The features that rules may read.
     trained_job_ids: list[int] | None = None  # By member index; see `MemberPlan.trained_job_id`.
     secret: bytes = b""  # No member learns it.
+    # Those of a warm start's parent. The leader adds them from the log, so no record has them.
+    parent_ensemble: bytes = b""
+    parent_level_edges: bytes = b""
 
     @cached_property  # Summing for each member's plan would take quadratic time.
     def ceiling_totals(self) -> tuple[int, int]:
@@ -126,6 +129,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     skipped_members: list[int] = []  # Those that reported, but had no term that was due.
     is_repeated: bool = False  # If True, it replaces its parent's snapshot, and is no new version.
     ensemble: bytes = b""  # Only in a job's last version. Empty for the network alone.
+    level_edges: bytes = b""  # The `LevelEdges` of `ensemble`, which a warm start needs.
     # From the network's last version on, each version but the job's last adds one `Increment`.
     increment_count: int = 0
     increments: Increments = ()  # The newest ones; see `select_stored_increments`.
