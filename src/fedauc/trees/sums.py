@@ -32,9 +32,9 @@ def compute_mean_vector(
             f"have {rows.bins.shape[1]}"
         )
     sums, floor = np.zeros(request.length), request.floors[class_index]
+    table, offset = request.tables[class_index], generator.random()
     if request.fold_index is None:
-        table = request.tables[class_index]
-        indexes, weights = kernels.sample_rows(rows.exact_scores, table, floor, generator.random())
+        indexes, weights = kernels.sample_rows(rows.exact_scores, table, floor, offset)
     else:
         folds = compute_folds(rows.rows) if rows.folds is None else rows.folds
         indexes = np.flatnonzero(folds == request.fold_index)
