@@ -24,7 +24,8 @@ SETTINGS = SyntheticSettings(
 )
 MONEY = "--amount-column amount --false-positive-rate 0.01"
 COMMANDS = {
-    "adapt": "shared.safetensors rows.parquet --output own.safetensors --amount-column amount",
+    "adapt": "shared.safetensors rows.parquet --output own.safetensors "
+    "--amount-column amount --fraud-rate 0.001",
     "adapt --csv header_row=1": "shared.safetensors rows.csv --output other.safetensors",
     "adapt --thresholds-only": "shared.safetensors rows.parquet --output other.safetensors",
     "model card": "own.safetensors --table rows.parquet --output card.html",

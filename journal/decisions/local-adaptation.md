@@ -52,7 +52,9 @@ rates for which the bank has too few.
 
 Thresholds by money are fitted at the bank, because the held-out table has neither its currency nor its amounts. Odds
 times amount would rank optimally, and would need no fraud rate. Probability times amount is nearly equal at real fraud
-rates, and is a sum of money that users can read, so the model stores its rate.
+rates, and is a sum of money that users can read, so the model stores its rate. The table's own share was the first
+default, and was wrong: a sampled table had 10% fraud, at which the alerts by money caught .448 of the amount at 0.1%
+false positives, against .495 for the score alone. The rate is now required.
 
 ## Scoring and ONNX
 

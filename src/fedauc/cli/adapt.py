@@ -35,7 +35,7 @@ def write_adapted_model(
         str | None, typer.Option(help="Also fit thresholds for probability times this column.")
     ] = None,
     fraud_rate: Annotated[
-        float | None, typer.Option(help="The traffic's share of fraud. Default: the table's.")
+        float | None, typer.Option(help="With --amount-column: the traffic's share of fraud.")
     ] = None,
     thresholds_only: Annotated[
         bool, typer.Option("--thresholds-only", help="Keep the shared score. Needs no LightGBM.")

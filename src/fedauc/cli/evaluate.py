@@ -58,6 +58,7 @@ def show_evaluation(
 ) -> None:
     """Measure a model and its alert thresholds on the rows of TABLE."""
     from fedauc.client.scoring.evaluation import evaluate_model
+    from fedauc.client.scoring.expected_loss import ExpectedLoss
 
     logging.basicConfig(format="warning: %(message)s")
     evaluation = evaluate_model(
@@ -83,6 +84,10 @@ def show_evaluation(
         _print_thresholds(result.loss_thresholds, "expected loss", amount_column)
         _print_segments(result, by, amount_column or weight_column)
         print()
+    if amount_column and not ExpectedLoss(trained_model, fraud_rate).thresholds:
+        print(
+            "warning: the thresholds by expected loss are fitted to these rows; see `fedauc adapt`"
+        )
     _print_limits("" if evaluation.all_rows else evaluation.note, [trained_model])
 
 

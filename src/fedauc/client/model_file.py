@@ -67,7 +67,7 @@ class AdaptationReport(msgspec.Struct, frozen=True, kw_only=True):
     validation_row_counts: tuple[int, int] = (0, 0)
     validation_note: str = ""  # Whether those rows have trained the shared model.
     threshold_row_counts: tuple[int, int] = (0, 0)
-    fraud_rate: float
+    fraud_rate: float | None
     amount_column: str | None
 
     def list_facts(self) -> dict[str, str]:

@@ -19,7 +19,7 @@ from fedauc.client.adaptation.boosting import TreeResult, train_trees
 from fedauc.client.adaptation.tree_inputs import TreeInputs, add_private_features
 from fedauc.client.model_file import Adaptation, AdaptationReport, ModelFileError, TrainedModel
 from fedauc.client.scoring.dated_table import DatedTable, convert_day
-from fedauc.client.scoring.expected_loss import ExpectedLoss
+from fedauc.client.scoring.expected_loss import MISSING_RATE_REASON, ExpectedLoss
 from fedauc.client.scoring.local_trees import import_extra
 from fedauc.client.scoring.member_notes import MemberNotes
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
@@ -50,6 +50,8 @@ def adapt_model(
     """The keywords are the options of `fedauc adapt`, and those of `evaluate_model`."""
     if model.adaptation:
         raise ModelFileError("the model is adapted already; adapt the shared model instead")
+    if amount_column and fraud_rate is None:  # The table's share may be that of a sample.
+        raise DataError(MISSING_RATE_REASON)
     if fraud_rate is not None:
         compute_prior_log_odds(fraud_rate)  # It refuses an invalid rate.
     if not thresholds_only:
@@ -60,7 +62,7 @@ def adapt_model(
         outcome="The shared score is kept, as requested.",
         time_column=dated.time_column,
         last_day=convert_day(dated.days.max()) if dated.time_column else None,
-        fraud_rate=float(dated.rows.labels.mean()) if fraud_rate is None else fraud_rate,
+        fraud_rate=fraud_rate,
         amount_column=amount_column,
     )
     spec, result = model.feature_spec, None

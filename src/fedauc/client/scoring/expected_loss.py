@@ -8,6 +8,10 @@ from numpy.typing import NDArray
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.model_file import ModelFileError, TrainedModel
 
+MISSING_RATE_REASON = (
+    "--amount-column needs --fraud-rate, the share of fraud in all of your traffic"
+)
+
 
 class ExpectedLoss:
     def __init__(self, model: TrainedModel, fraud_rate: float | None) -> None:
@@ -15,7 +19,7 @@ class ExpectedLoss:
         self._model, adaptation = model, model.adaptation
         own_rate = adaptation.report.fraud_rate if adaptation else None
         if (fraud_rate := own_rate if fraud_rate is None else fraud_rate) is None:
-            raise ModelFileError("--amount-column needs --fraud-rate, the traffic's share of fraud")
+            raise ModelFileError(MISSING_RATE_REASON)
         self.fraud_rate = fraud_rate
         self.thresholds = (
             adaptation.loss_thresholds if adaptation and fraud_rate == own_rate else []
