@@ -72,7 +72,7 @@ a lost sum without one of its members. The other 3 have no fraud row. The worklo
 
 ## Wrong guesses
 
-- **The size.** The estimate was 750 fewer lines, and the result is about 120 fewer. The interface added 119. The evaluation's leader
+- **The size.** The estimate was 750 fewer lines, and the result is about 140 fewer. The interface added 119. The evaluation's leader
   had 499 lines, but most are its rules of disclosure, so one leader saved 68. Nearly all other code that names a release reads
   stored data.
 - **The simulator recognized evaluations by a required feature.** Removing that feature made its members send gradients instead of

@@ -7,5 +7,5 @@ def test_job_whose_network_has_no_signal_counts_each_code_in_its_own_cell(tmp_pa
     monkeypatch.setattr("fedauc.trees.count_tables.MIN_CELL_COUNT", 1000)
     consortium = create_counting_consortium(tmp_path)
     snapshot = CountingJob(consortium, monkeypatch).system.list_records()[-1].snapshot
-    assert snapshot.fold_index == 0
+    assert snapshot.sum_subject == "fold 0"
     assert snapshot.gradient_length > count_codes(list_feature_inputs(consortium.spec)[-1])

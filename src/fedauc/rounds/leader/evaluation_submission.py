@@ -94,18 +94,8 @@ def start_evaluation(
         trained_job_ids=_list_trained_job_ids(state, reader, ancestry),
     )
     snapshot = Snapshot(
-        weights=b"",
         broadcast=msgspec.msgpack.encode(task),
         gradient_norms=UNIT_NORMS,
-        state=b"",
-        pool_entries=b"",
-        pool_versions=[],
-        pool_size=0,
-        pool_mean_age=0.0,
-        coefficients=b"",
-        aggregate=b"",
-        findings=[],
-        is_final=False,
         is_waiting_round=True,
     )
     fields = {name: getattr(queued, name) for name in JobDescription.__struct_fields__}

@@ -117,8 +117,7 @@ class TrainingDriver(JobDriver):
         )
         self._solver_task = environment.start_task(trainer.prepare_step)
         snapshot, is_due = self._snapshot, prepared.weight_factors > 0
-        subject = "" if snapshot.fold_index is None else f"fold {snapshot.fold_index}"
-        arguments = trainer.plan_sum, _describe_weights, subject, is_due
+        arguments = trainer.plan_sum, _describe_weights, snapshot.sum_subject, is_due
         return SumRequest(prepared.vectors, snapshot.gradient_norms, *arguments)
 
     def apply_sum(self, result: SumResult, timer: PhaseTimer) -> Steps[Snapshot]:

@@ -108,21 +108,21 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
 
     # float32, of the full network: 0 outside the working set. It is empty in a boosting version
     # other than the job's last, whose model is the sum of its increments.
-    weights: bytes
-    broadcast: bytes  # What members need for the next update.
+    weights: bytes = b""
+    broadcast: bytes = b""  # What members need for the next update.
     gradient_norms: tuple[float, float]  # The next aggregate's expected norms; they set its scale.
     gradient_length: int = 0  # Of the next round's updates. Earlier releases did not record it.
-    state: bytes  # An encoded `TrainerState`: the optimizer, dual variables and screening.
-    pool_entries: bytes  # The score pool entries that this version added.
-    pool_versions: list[int]  # The versions whose `pool_entries` form this version's pool.
-    pool_size: int
-    pool_mean_age: float  # In versions.
-    coefficients: bytes  # float32 [update_count, 2]: each update's class weights in `aggregate`.
-    aggregate: bytes  # float32 [2, the parent's gradient_length]: the weighted class sums.
-    findings: list[Finding]
-    is_final: bool  # True for the last version of the job.
+    state: bytes = b""  # An encoded `TrainerState`: the optimizer, dual variables and screening.
+    pool_entries: bytes = b""  # The score pool entries that this version added.
+    pool_versions: list[int] = []  # The versions whose `pool_entries` form this version's pool.
+    pool_size: int = 0
+    pool_mean_age: float = 0.0  # In versions.
+    coefficients: bytes = b""  # float32 [update_count, 2]: each update's weights in `aggregate`.
+    aggregate: bytes = b""  # float32 [2, the parent's gradient_length]: the weighted class sums.
+    findings: list[Finding] = []
+    is_final: bool = False  # True for the last version of the job.
     is_waiting_round: bool = False  # Whether the next round waits for slow members.
-    fold_index: int | None = None  # Of the rows whose values the next round counts, if it does.
+    sum_subject: str = ""  # Set if no two openings of the next sum may differ; see `SumAnnounced`.
     multipliers: bytes = b""  # uint8 [update_count]: screening's weight of each update, in 16ths.
     validation: Validation | None = None  # None if the job has too few validation rows.
     suspects: list[int] = []  # The indexes of the members that this version made suspects.

@@ -293,7 +293,7 @@ class RoundTrainer(Trainer):
         )
 
     def _encode_snapshot(self, weights: bytes, gradient_norms: tuple[float, float]) -> Snapshot:
-        """The fields that describe a round's outcome have the values of the initial snapshot."""
+        """The fields that describe a round's outcome have their defaults."""
         learner, pool = self._learner, self._learner.tables.pool
         selector_state = self._selector.create_state() if self._selector else SelectorState()
         state = TrainerState(
@@ -305,14 +305,9 @@ class RoundTrainer(Trainer):
             gradient_norms=gradient_norms,
             gradient_length=self._working_set.model.parameter_count,
             state=zstandard.compress(msgspec.msgpack.encode(state), level=-1),
-            pool_entries=b"",
             pool_versions=pool.get_versions(),
             pool_size=pool.size,
             pool_mean_age=pool.mean_age,
-            coefficients=b"",
-            aggregate=b"",
-            findings=[],
-            is_final=False,
             is_waiting_round=self._is_waiting_round(),
         )
 
