@@ -88,6 +88,16 @@ def test_two_consecutive_screened_rounds_resume_a_short_descent(screened_rounds,
     assert (counts[Phase.DESCENT] > MIN_DESCENT_ROUND_COUNT) == is_full
 
 
+def test_screened_stage_regains_its_whole_regularization():
+    schedule = create_network_schedule(TrainingSettings(), MIN_DESCENT_ROUND_COUNT, 6, False)
+    schedule.shorten_stage()
+    factors = []
+    for _ in range(2):
+        schedule.record_accepted_share(0.8)
+        factors.append(schedule.get_regularization_factor())
+    assert factors[0] < factors[1] == 1
+
+
 def is_short_stage(consortium, **settings):
     plan, chunks = consortium.create_job(create_settings(**settings))
     snapshot = TrainingEngine().create_initial_snapshot(plan, None, chunks)

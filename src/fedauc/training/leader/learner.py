@@ -161,6 +161,7 @@ class Learner:
             rare_row_count, compute_pair_error(self.tables.histograms)
         )
         factor = self._settings.regularization * self._hyperparameters.noise_factor
+        factor *= self.schedule.get_regularization_factor()
         continuous, indicator, dropout = factor * np.array(deviations)
         input_deviations = np.where(self._is_continuous, continuous, indicator).astype(np.float32)
         input_deviations[self._lookup_inputs] = 0
@@ -178,7 +179,7 @@ class Learner:
         local = problem.local._replace(
             is_refinement=self.schedule.get_phase() is not Phase.DESCENT,
             anchor_gradient=anchor_gradient,
-            l1_factor=self._overfitting.l1_factor,
+            l1_factor=self._overfitting.l1_factor * self.schedule.get_regularization_factor(),
             loss_ratio=compute_loss_ratio(
                 self._settings.objective,
                 self.tables.histograms.astype(np.float64),

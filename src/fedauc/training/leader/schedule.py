@@ -1,8 +1,7 @@
 """The network stage's stopping rules, and the rounds that do not count towards its length.
 
-Its score is the validation AUC. A large job's rules gain more per second
-than its later network rounds, so that job has a *short* stage.
-See journal/decisions/one-stopping-rule.md.
+Its score is the validation AUC. A large job's rules gain more per second than its later network
+rounds, so that job has a *short* stage. See journal/decisions/short-network-stage.md.
 """
 
 from fedauc.training.contract.settings import TrainingSettings
@@ -13,7 +12,9 @@ WAITING_RULE = StoppingRule(4, 1, MIN_AUC_GAIN)
 # The validation rows can lack a new pattern, so their plateau comes before it is learned.
 MIN_WARM_ROUND_COUNT = 10
 # The descent ends before its momentum overshoots: a short refinement cannot make up for that.
-SHORT_RULES = StoppingRule(3, 1, 0.004), StoppingRule(4, 2, 0.0008), WAITING_RULE
+SHORT_RULES = StoppingRule(2, 1, 0.02), StoppingRule(6, 2, 0.0012), WAITING_RULE
+# Of the L1 penalty, the input noise and the dropout. Few steps cannot overfit, and these slow them.
+SHORT_REGULARIZATION_FACTOR = 0.35
 # Screening lowers honest members by less, or for one round.
 MIN_ACCEPTED_SHARE, SCREENED_ROUND_COUNT = 0.9, 2
 # A job whose length is known in advance has this fraction of its rounds in each later phase.
@@ -32,6 +33,9 @@ class NetworkSchedule(Schedule, kw_only=True):
 
     def shorten_stage(self) -> None:
         self.full_rules, self.rules = self.rules, SHORT_RULES
+
+    def get_regularization_factor(self) -> float:
+        return SHORT_REGULARIZATION_FACTOR if self.full_rules else 1.0
 
     def has_descent(self) -> bool:
         return self.end_indexes[Phase.DESCENT] > 0
