@@ -54,7 +54,6 @@ class RotationState(msgspec.Struct):
     # Fixed by a stage's first round, so that no member can move them in the rounds that favor it.
     ceiling_limits: tuple[int, int] | None = None
     rotating_bits: bytes = b""  # One bit per member that is not exempt.
-    skipped_members: list[int] = []  # Those of the newest round.
     has_screener: bool = True  # In the newest round.
 
 
@@ -73,15 +72,14 @@ class RotationPlanner:
         self._job_secret = job_secret
         self._keys = [derive_rotation_key(job_secret, i) for i in range(len(row_ceilings))]
         self._slots = [find_due_members(i, self._member_indexes) for i in range(ROTATION_PERIOD)]
-        self._ceiling_limits, self._skipped_members = state.ceiling_limits, state.skipped_members
-        self.recently_skipped_members = state.skipped_members  # Of the newest two rounds.
+        self._ceiling_limits = state.ceiling_limits
         self.has_screener = state.has_screener
         bits = np.frombuffer(state.rotating_bits or bytes(len(row_ceilings)), np.uint8)
         self._is_rotating = np.unpackbits(bits)[: len(row_ceilings)].astype(np.bool_)
 
     def create_state(self) -> RotationState:
         bits = np.packbits(self._is_rotating).tobytes()
-        return RotationState(self._ceiling_limits, bits, self._skipped_members, self.has_screener)
+        return RotationState(self._ceiling_limits, bits, self.has_screener)
 
     def find_small_terms(self) -> Mask:
         """Return [member_count, 2]: whether each term is small enough to be rotated."""
@@ -139,10 +137,6 @@ class RotationPlanner:
             is_due = find_due_members(round_index, member_indexes)
             may_rotate = may_rotate & (is_due | self._is_rotating[member_indexes])
         self._is_rotating[member_indexes] = may_rotate
-
-    def record_skipped_members(self, member_indexes: list[int]) -> None:
-        self.recently_skipped_members = sorted({*self._skipped_members, *member_indexes})
-        self._skipped_members = member_indexes
 
     def _select_ceiling_limit(self, class_index: int, class_total: float) -> int:
         """Return the highest limit that `MAX_TERM_SHARE` and the policy allow."""

@@ -32,7 +32,8 @@ class NetworkSchedule(Schedule, kw_only=True):
     repeated_round_count: int = 0
 
     def shorten_stage(self) -> None:
-        self.full_rules, self.rules = self.rules, SHORT_RULES
+        if not self.min_round_count:
+            self.full_rules, self.rules = self.rules, SHORT_RULES
 
     def get_regularization_factor(self) -> float:
         return SHORT_REGULARIZATION_FACTOR if self.full_rules else 1.0

@@ -321,7 +321,6 @@ class SumPlanner(ABC, Generic[Prepared]):
         if is_deferred and not has_both_classes:
             self.screening.record_closed_sum()
         skipped_members = member_indexes[is_skipped].tolist()
-        self.rotation.record_skipped_members(skipped_members)
         return ScreenedSum(
             decision, aggregate, segment, has_both_classes, is_deferred, suspects, skipped_members
         )
