@@ -25,13 +25,12 @@ from benchmarks.speed.tracing import HISTORY_FILE, TRACE_FILE, USAGE_COLUMNS, US
 
 PERCENTILES = 50, 90, 100
 LINK_BYTES_PER_SECOND, TRIP_SECONDS = 125e6, 0.19
-MAX_RULE_LENGTH = 16_384  # A boosting round with a longer vector counts values.
 LEADER_PHASES = "collect", "decide", "sum", "step", "snapshot"
 
 
 @dataclass
 class Round:
-    length: int
+    is_counting: bool = False
     start_time: float = 0.0
     phase_times: dict[str, float] = field(default_factory=dict)
     arrival_times: dict[int, float] = field(default_factory=dict)  # By member index.
@@ -62,10 +61,10 @@ def read_rounds(
     """Return the last attempt at each round, by its base version."""
     rounds = {}
     texts = [(directory / TRACE_FILE).read_text() for directory in replica_directories]
-    current = Round(0)
+    current = Round()
     for event in sorted(map(json.loads, "".join(texts).splitlines()), key=lambda e: e["time"]):
         if "base_version" in event:
-            current = rounds[event["base_version"]] = Round(event["length"])
+            current = rounds[event["base_version"]] = Round(event["is_counting"])
         elif "phase" in event:
             current.phase_times[event["phase"]] = event["time"]
         elif "collect" not in current.phase_times:
@@ -75,21 +74,21 @@ def read_rounds(
     for directory in member_directories:
         history = np.load(directory / HISTORY_FILE)
         for version, begin_time in zip(history["versions"], history["times"], strict=True):
-            rounds.get(version, Round(0)).begin_times.append(begin_time)
+            rounds.get(version, Round()).begin_times.append(begin_time)
     return rounds
 
 
 def group_rounds(job_directory: Path, rounds: dict[int, Round]) -> dict[str, list[Round]]:
     start_time = json.loads((job_directory / SUMMARY_FILE).read_text())["start_time"]
-    phases, previous_length = defaultdict(list), 0
+    phases, was_counting = defaultdict(list), False
     for item in json.loads((job_directory / TIMELINE_FILE).read_text()):
         round_ = rounds[item["version"] - 1]
         round_.start_time, round_.roles, start_time = start_time, item["roles"], round_.end_time
-        name = "Network" if phases else "Start"
-        if item["stage"] == "boosting":
-            name = "Counts" if max(round_.length, previous_length) > MAX_RULE_LENGTH else "Rules"
-            previous_length = round_.length
-        phases[name].append(round_)
+        name = "Network" if item["stage"] == "network" else "Rules"
+        if round_.is_counting or was_counting:  # The next round delivers the counted columns.
+            name = "Counts"
+        was_counting = round_.is_counting
+        phases[name if phases else "Start"].append(round_)
     return phases
 
 

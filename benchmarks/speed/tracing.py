@@ -23,7 +23,7 @@ from fedauc.cli.main import main
 from fedauc.rounds.leader.driver import PhaseTimer
 from fedauc.rounds.leader.masked_sum import MaskedSum
 from fedauc.rounds.leader.participation_tracker import ParticipationTracker
-from fedauc.rounds.leader.sum_round import SumRound
+from fedauc.rounds.leader.sum_round import SumRequest, SumRound
 
 USAGE_FILE, TRACE_FILE, HISTORY_FILE = "usage.csv", "trace.jsonl", "updates.npz"
 USAGE_COLUMNS = "time", "cpu", "disk_wait", "stolen", "received", "sent"
@@ -56,9 +56,8 @@ def trace_coordinator(directory: Path, output_directory: Path) -> None:
 
         setattr(owner, name, call_method)
 
-    def describe_round(_: object, masked_sum: MaskedSum, *__: object) -> dict[str, int]:
-        length = masked_sum.aggregator.vectors.get_matrix().shape[1]
-        return {"base_version": masked_sum.aggregator.version, "length": length}
+    def describe_round(request: SumRequest, masked_sum: MaskedSum, *_: object) -> dict[str, int]:
+        return {"base_version": masked_sum.aggregator.version, "is_counting": bool(request.subject)}
 
     with (output_directory / TRACE_FILE).open("a", buffering=1) as file:
         trace_calls(SumRound, "run", describe_round)

@@ -1,3 +1,3 @@
 """Federated AUC training on a replicated coordinator."""
 
-__version__ = "0.6.0"
+__version__ = "0.7.0"
