@@ -137,12 +137,19 @@ def show_job_report(
     model: ModelOption = None,
     request_id: RequestIdOption = None,
     is_json_output: JsonOutput = False,
+    output: Annotated[
+        Path | None, typer.Option(help="Also write the job's dashboard to this HTML file.")
+    ] = None,
 ) -> None:
     """Show a job's lineage, its promotion decision, and each member's data and outcome."""
     from fedauc.cli.job_report import print_job_report
 
     with open_cluster(operator) as cluster:
         report = cluster.get_job_report(select_job_id(cluster, job_id, model, request_id))
+        if output:
+            from fedauc.coordinator.dashboard.report import export_report_page
+
+            export_report_page(output, cluster, report)
         if report.job.evaluated_version:
             _print_status(cluster, cluster.get_job_status(report.job.job_id), is_json_output)
             return

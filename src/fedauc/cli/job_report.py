@@ -111,6 +111,11 @@ def _describe_lineage(report: JobReport) -> Iterator[str]:
     if report.boosting:
         yield f"boosting: {report.boosting.description}"
     yield f"submitted: {_format_time(job.submitted_at)}, request ID {job.request_id}"
+    if phases := report.phase_seconds.items():
+        yield f"seconds by phase: {', '.join(f'{name} {value:.1f}' for name, value in phases)}"
+    if slow_names := [member.name for member in report.members if member.is_slow]:
+        count, seconds = len(report.waiting_rounds), sum(x for _, x in report.waiting_rounds)
+        yield f"slow members: {join_names(slow_names)}; {count} rounds waited {seconds:.1f} s"
     if job.author:
         yield f"submitted by: {job.author.role} {job.author.name}"
     yield f"software: fedauc {report.software_version}"

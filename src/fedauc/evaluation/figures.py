@@ -121,7 +121,8 @@ def describe_excess(members: list[MemberCounts], ceilings: Counts) -> str:
     return (
         f"{_WARNING_PREFIX}{is_excess.sum()} of them, such as {largest.name}, used over "
         f"{MAX_USAGE_RATIO} times the median share of their ceilings. They have {shares[0]:.1%} "
-        f"of the fraud rows and {shares[1]:.1%} of the legitimate rows."
+        f"of the fraud rows and {shares[1]:.1%} of the legitimate rows. If they really have those "
+        "rows, the figures are right: `fedauc enroll` each bank with ceilings that follow its size."
     )
 
 
@@ -130,7 +131,8 @@ def describe_influence(auc_change: float) -> str:
         return ""
     return (
         f"{_WARNING_PREFIX}a few counted members' scores differ from the others', and change the "
-        f"AUC by about {auc_change:.2f}. Hostile members do that, and so can a fraud attack."
+        f"AUC by about {auc_change:.2f}. Hostile members do that, and so can a fraud attack "
+        "or a broken feed, which a bank finds with `fedauc drift`."
     )
 
 

@@ -47,6 +47,7 @@ class MemberOutcome(msgspec.Struct, frozen=True, kw_only=True):
     data_findings: list[DataFinding]
     screening_findings: list[ScreeningFinding]
     needs_attention: bool = False  # Every output names exactly these members.
+    is_slow: bool = False  # It has updates, but missed most of the rounds that did not wait for it.
 
 
 class BoostingOutcome(msgspec.Struct, frozen=True, kw_only=True):
@@ -75,6 +76,9 @@ class JobReport(msgspec.Struct, frozen=True, kw_only=True):
     members: list[MemberOutcome]
     boosting: BoostingOutcome | None = None  # None until the job's first boosting round.
     certificate_warnings: list[str] = []  # At the time of the report.
+    phase_seconds: dict[str, float] = {}  # The totals of the job's versions.
+    # The versions whose rounds waited for slow members, each with the seconds of its collection.
+    waiting_rounds: list[tuple[int, float]] = []
 
     def mark_overdue_members(self, status: JobStatus) -> "JobReport":
         """A report comes from the log, which does not have the members that an open round lacks."""
@@ -82,7 +86,7 @@ class JobReport(msgspec.Struct, frozen=True, kw_only=True):
         detail = "is missing from the open round"
         members = [
             msgspec.structs.replace(member, status="missing", detail=detail, needs_attention=True)
-            if member.status == "pending" and member.name in names
+            if member.status in ("pending", "participated") and member.name in names
             else member
             for member in self.members
         ]

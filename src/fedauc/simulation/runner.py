@@ -179,7 +179,10 @@ class _Simulation:
             output_directory / run_directory.REPORT_PAGE_FILE,
             self._observer.status,
             self._observer.versions,
-            [self._final_statuses.get(id_, "no response") for id_ in self._cluster.replica_ids],
+            {
+                key: self._final_statuses.get(key, "no response")
+                for key in self._cluster.replica_ids
+            },
             self._observer.report,
         )
         return result

@@ -1,5 +1,6 @@
 """Opens a page in Chromium."""
 
+import re
 import shutil
 from contextlib import asynccontextmanager
 
@@ -15,13 +16,13 @@ expect.set_options(timeout=30_000)
 
 
 @asynccontextmanager
-async def open_page(url, **options):
+async def open_page(url, password=PASSWORD, **options):
     """Fail if the page raises an error, violates its policy or requests anything outside `url`."""
     async with async_playwright() as playwright:
         browser = await playwright.chromium.launch(executable_path=CHROMIUM)
         page = await browser.new_page(
             ignore_https_errors=True,
-            http_credentials={"username": "any", "password": PASSWORD},
+            http_credentials={"username": "any", "password": password},
             **options,
         )
         errors, urls = [], []
@@ -31,5 +32,5 @@ async def open_page(url, **options):
         await page.goto(url)
         yield page
         await browser.close()
-    assert [error for error in errors if "ERR_CONNECTION" not in error] == []
+    assert [error for error in errors if not re.search("ERR_CONNECTION|status of 401", error)] == []
     assert all(requested.startswith(url) for requested in urls)

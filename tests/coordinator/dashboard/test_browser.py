@@ -99,8 +99,13 @@ async def test_job_selection_comparison_and_narrow_screens(tmp_path):
         await page.locator("#jobs a[href='?job=3']").click()
         await expect(page.locator("#job-alerts")).to_contain_text("Version 30 was not promoted")
         await expect(page.locator("#alerts")).to_contain_text("Job 4 is waiting")
-        await expect(page.locator("#jobs [data-label='Held-out AUC']")).to_have_text(
-            ["", "0.8600table bbbbbbbb", "0.8800table bbbbbbbb", "0.9000another table, aaaaaaaa"]
+        await expect(page.locator("#jobs [data-label='AUC']")).to_have_text(
+            [
+                "",
+                "0.8600held-out table bbbbbbbb",
+                "0.8800held-out table bbbbbbbb",
+                "0.9000another table, aaaaaaaa",
+            ]
         )
         for text in ("+0.0100 from version 10", "version 20 is promoted"):
             await expect(page.locator("#jobs [data-key='2']")).to_contain_text(text)
@@ -159,12 +164,12 @@ async def test_stale_warning_stays_in_view_on_a_narrow_screen(tmp_path):
 async def test_members_outcomes_agree_with_the_banners(tmp_path):
     job = create_job(1)
     status, path = JobStatus(job, "no quorum", ["bank_0001"]), tmp_path / "report.html"
-    write_report_page(path, status, [create_summary(1)], [], create_report(job))
+    write_report_page(path, status, [create_summary(1)], {}, create_report(job))
     async with open_page(path.as_uri()) as page:
         await page.locator("#member-filter").fill("missing")
         await expect(page.locator("#members td:first-child")).to_have_text(["bank_0001"])
         await expect(page.locator("#job-alerts a")).to_have_text(
-            ["data findings: cents", f"excluded: member {MARKUP}"]
+            ["missing: bank_0001", "data findings: cents", f"excluded: member {MARKUP}"]
         )
 
 
@@ -199,7 +204,7 @@ async def test_report_file_is_self_contained_and_keeps_markup_as_text(tmp_path):
     status = ControlledSource(0, []).get_job_status(create_job(30))
     versions = [create_summary(version) for version in range(1, 31)]
     report = create_report(status.job, healthy_member_count=1000)
-    write_report_page(tmp_path / "report.html", status, versions, ["no response"], report)
+    write_report_page(tmp_path / "report.html", status, versions, {0: "no response"}, report)
     async with open_page((tmp_path / "report.html").as_uri()) as page:
         await check_content(page, 30)
         await expect(page.locator("#roles td")).to_have_text(
@@ -222,7 +227,7 @@ async def test_boosting_stage_is_marked_and_described(tmp_path):
         network_version=2, round_count=2, rule_count=1234, description="Rules gained.", **gains
     )
     report = replace(create_report(job), boosting=boosting)
-    write_report_page(path, JobStatus(job), versions, [], report)
+    write_report_page(path, JobStatus(job), versions, {}, report)
     async with open_page(path.as_uri()) as page:
         await expect(page.locator("#tiles")).to_contain_text("Stageboosting1,234 rules")
         await expect(page.locator("#auc .marker")).to_have_count(1)
@@ -235,7 +240,7 @@ async def test_labels_of_close_markers_do_not_overlap(tmp_path):
     job, path = create_job(100), tmp_path / "report.html"
     versions = list(map(create_summary, range(1, 101)))  # The leader changes in version 6.
     versions[9:] = [replace(item, stage="boosting", rule_count=1) for item in versions[9:]]
-    write_report_page(path, JobStatus(job), versions, [], create_report(job))
+    write_report_page(path, JobStatus(job), versions, {}, create_report(job))
     async with open_page(path.as_uri()) as page:
         chart = page.locator("#auc svg[role=img]")
         leader = await chart.get_by_text("leader 1").bounding_box()
@@ -249,7 +254,7 @@ async def test_screening_findings_are_listed_before_data_findings(tmp_path):
     report = create_report(job)
     screened = next(member for member in report.members if member.screening_findings)
     members = [replace(screened, name="a", screening_findings=[]), replace(screened, name="b")]
-    write_report_page(path, JobStatus(job), [], [], replace(report, members=members))
+    write_report_page(path, JobStatus(job), [], {}, replace(report, members=members))
     async with open_page(path.as_uri()) as page:
         await expect(page.locator("#members td:first-child")).to_have_text(["b", "a"])
 
@@ -261,7 +266,7 @@ async def test_auc_axis_shows_a_change_of_0_003(tmp_path):
         replace(summary, version=index + 1, metrics=replace(summary.metrics, auc=auc))
         for index, auc in enumerate([0.55, 0.8, 0.87, 0.89, 0.9, 0.903, 0.903, 0.9])
     ]
-    write_report_page(tmp_path / "report.html", JobStatus(job), versions, [], create_report(job))
+    write_report_page(tmp_path / "report.html", JobStatus(job), versions, {}, create_report(job))
 
     async def measure_last_step():
         points = (await page.locator("#auc path").get_attribute("d")).split("L")
@@ -303,7 +308,7 @@ async def test_members_are_named_and_found_by_their_findings(tmp_path):
         replace(cents, status="pending"),
         replace(screened, name="recovered", status="participated", detail=""),
     ]
-    write_report_page(path, JobStatus(job), [], [], replace(report, members=members))
+    write_report_page(path, JobStatus(job), [], {}, replace(report, members=members))
     async with open_page(path.as_uri()) as page:
         await expect(page.locator("#job-alerts a")).to_have_text(
             ["data findings: cents", "screening findings: recovered"]
@@ -334,7 +339,16 @@ async def test_model_row_names_a_refusal_and_the_version_of_its_auc(tmp_path):
     dashboards.sources[1].promoted_version = 20
     async with open_page(dashboards.url) as page:
         await expect(page.locator("#models [data-key='default'] td")).to_have_text(
-            ["default", "12", "30", "20", "job 3 finished", "not promoted", "0.8600version 30", ""]
+            [
+                "default",
+                "12",
+                "30",
+                f"20held-out AUC {create_summary(20).metrics.auc:.4f}",
+                "job 3 finished",
+                "not promoted",
+                "0.8600version 30",
+                "",
+            ]
         )
         await page.set_viewport_size({"width": 1280, "height": 800})
         assert await page.locator("#models").evaluate("e => e.scrollWidth <= e.clientWidth")
@@ -352,6 +366,7 @@ async def test_older_jobs_are_reachable_and_an_unused_default_model_is_hidden(tm
         await expect(page.locator("#models td:first-child")).to_have_text(["mule"])
         await page.get_by_role("link", name="Older jobs").click()
         await expect(page.locator("#jobs td:first-child")).to_have_text(list("7654321"))
+        await expect(page.locator("#jobs td").first).to_be_in_viewport()
         await page.locator("#jobs [data-key='1'] a").click()
         await expect(page.locator("#title")).to_contain_text("Job 1 of")
         await expect(page.locator("#job-pages")).to_contain_text("jobs 1 to 7 of 57")
@@ -363,7 +378,7 @@ async def test_older_jobs_are_reachable_and_an_unused_default_model_is_hidden(tm
 async def test_tap_selects_a_point(tmp_path):
     job, path = create_job(9), tmp_path / "report.html"
     versions = list(map(create_summary, range(1, 10)))
-    write_report_page(path, JobStatus(job), versions, [], create_report(job))
+    write_report_page(path, JobStatus(job), versions, {}, create_report(job))
     async with open_page(path.as_uri(), has_touch=True) as page:
         await page.locator("#auc svg").first.tap(position={"x": 2, "y": 80})
         await expect(page.locator("#auc .legend")).to_contain_text("at version 1")
@@ -382,7 +397,7 @@ async def test_banner_titles_have_the_contrast_of_wcag_aa(tmp_path, color_scheme
         });
     }"""
     job, path = create_job(1), tmp_path / "report.html"
-    write_report_page(path, JobStatus(job), [], [], create_report(job))
+    write_report_page(path, JobStatus(job), [], {}, create_report(job))
     async with open_page(path.as_uri(), color_scheme=color_scheme) as page:
         for color in "orange", "red", "green", "blue":
             values = np.array(await page.evaluate(read_colors, color)) / 255

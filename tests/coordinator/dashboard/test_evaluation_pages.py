@@ -88,10 +88,10 @@ async def test_warning_of_an_evaluation_is_shown(tmp_path):
     dashboards.add_evaluation(10, 0.9, margin=margin)
     async with open_page(dashboards.url) as page:
         alert = page.locator("#job-alerts .red", has_text="Do not trust")
-        await expect(alert).to_contain_text("Do not trust the evaluation of job 2")
         await expect(page.locator("#evaluated-auc circle.red")).to_be_visible()
-        dashboards.add_evaluation(10, 0.9, hours=24)
-        await expect(alert).to_have_count(0)
+        await expect(page.locator("#evaluated-recall .series")).to_have_class(["series blue"])
+        await expect(alert).to_have_count(0)  # The training job is not in doubt.
         await expect(page.locator("#jobs [data-key='2']")).to_contain_text("do not trust")
         await page.goto(f"{dashboards.url}/?job=2")
         await expect(alert).to_contain_text("1 of them, such as 2, used over 5 times")
+        await expect(alert).to_contain_text("`fedauc enroll` each bank")

@@ -24,6 +24,7 @@ from fedauc.rounds.state.records import (
     MembersReported,
     RoundRepeated,
 )
+from fedauc.screening.interface import Finding
 from tests.rounds.harness import System
 from tests.rounds.job_steps import (
     finish_job,
@@ -352,3 +353,34 @@ def test_report_explains_a_weight_that_differs_from_the_files(
     assert outcome.row_counts == file_counts
     assert len(outcome.data_findings) == len(texts)
     assert all(text in item.text for text, item in zip(texts, outcome.data_findings, strict=True))
+
+
+@pytest.mark.parametrize("version", [0, 1, 2])
+def test_members_whose_malformed_updates_fail_the_job_are_excluded(version):
+    system = System([(50, 200)] * 8)
+    system.start_job(rounds=5)
+    while system.get_status().job.last_version < version:
+        system.send_updates()
+    for member in system.members[:3]:
+        member.change_update = lambda update: replace(update, payload=b"")
+    system.send_updates()
+    assert system.get_status().job.state == "failed"
+    outcomes = get_outcomes(system)
+    assert [item.status == "excluded" for item in outcomes] == [True] * 3 + [False] * 5
+    assert f"in version {version + 1}: malformed update" in outcomes[0].detail
+
+
+def test_excluded_member_has_the_version_in_which_it_first_lost_weight():
+    system = System()
+    system.start_job(rounds=4)
+    finish_job(system, range(6))
+    outcomes = MemberOutcomes(system.list_records(JobStarted)[0], 0)
+    for record, multiplier in zip(system.list_records(), [16, 0, 12, 0], strict=True):
+        findings = [Finding(0, "excluded", "reason")] * record.snapshot.is_final
+        multipliers = bytes([multiplier, 4 if record.version == 2 else 16, 16, 16, 16, 16])
+        snapshot = replace(record.snapshot, multipliers=multipliers, findings=findings)
+        outcomes.add_version(replace(record, snapshot=snapshot))
+    excluded, recovered, *_ = outcomes.list_outcomes(False)
+    spans = {x.action: (x.first_version, x.version_count) for x in excluded.screening_findings}
+    assert spans == {"lowered": (2, 2), "excluded": (4, 1)}
+    assert not recovered.needs_attention

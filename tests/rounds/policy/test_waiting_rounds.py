@@ -1,11 +1,13 @@
 """Prompt rounds close without slow members, and waiting rounds include them."""
 
+import asyncio
 import random
 
 import msgspec
 import numpy as np
 import pytest
 
+from fedauc.coordinator.api.job_reports import JobReports
 from fedauc.protocol.job import JobSpec
 from fedauc.rounds.messages.environment import LinkObserver
 from fedauc.rounds.policy.quorum import Quorum
@@ -51,6 +53,18 @@ def run_with_delays(system, delays, last_version=31):
         system.send_updates(due_indexes)
         due_times = {index: due_times[index] for index in due_times.keys() - due_indexes}
         system.run_until_idle(STEP_SECONDS)
+
+
+@pytest.mark.parametrize("slow_indexes", [[], [2], [0, 7]])
+def test_report_names_the_slow_members_and_the_time_of_their_rounds(slow_indexes):
+    system = start_second_round(member_count=9)
+    run_with_delays(system, dict.fromkeys(slow_indexes, 2.0))
+    report = asyncio.run(JobReports(system.coordinator).get_report(None))
+    assert [index for index, item in enumerate(report.members) if item.is_slow] == slow_indexes
+    assert [version for version, _ in report.waiting_rounds] == [1, 11, 21, 31]
+    assert all((seconds > 1) == bool(slow_indexes) for _, seconds in report.waiting_rounds[1:])
+    total = sum(record.phase_seconds["collect"] for record in system.list_records())
+    assert report.phase_seconds["collect"] == pytest.approx(total)
 
 
 def list_versions_with(system, member_index):

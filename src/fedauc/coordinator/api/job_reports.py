@@ -98,6 +98,8 @@ class _JobReader:
             promoted_version=None,
             manual_promotions=[],
             members=limit_outcomes(outcomes),
+            phase_seconds=dict(self.outcomes.phase_seconds),
+            waiting_rounds=list(self.outcomes.waiting_rounds),
         )
 
 

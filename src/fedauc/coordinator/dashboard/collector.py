@@ -186,13 +186,14 @@ class Collector:
             current_job_id=current_job.job_id if current_job else None,
             promoted_version=selected_model.summary.promoted_version,
             promoted_versions=selected_model.promoted_versions,
+            promoted_auc=selected_model.promoted_auc,
             models=[item for item in models.values() if _is_in_use(item.summary)],
         )
         if job is None:
             return msgspec.structs.replace(view, unknown_job=requested_job)
         view = msgspec.structs.replace(
             view,
-            status=self._find_job_status(job, statuses),
+            status=(job_status := self._find_job_status(job, statuses)),
             evaluations=list_evaluation_points(
                 [item for item in jobs if item.model_name == job.model_name],
                 self._source.list_manual_promotions(job.model_name),
@@ -204,11 +205,12 @@ class Collector:
                 view = msgspec.structs.replace(view, evaluation=self._read_evaluation(job.job_id))
             return view
         versions = await self._read_summaries(job.model_name, select_versions(job))
+        report = await self.read_report(job.job_id)
         return msgspec.structs.replace(
             view,
             newest=versions[-1] if versions else None,
             points=[create_point(summary) for summary in versions],
-            report=await self.read_report(job.job_id),
+            report=report and report.mark_overdue_members(job_status),
         )
 
     def _create_model_view(
@@ -223,7 +225,11 @@ class Collector:
             self._find_job_status(jobs[job_id - 1], statuses) if job_id else None
             for job_id in _list_current_job_ids(model)
         )
-        return ModelView(model, promoted_versions, training, evaluation)
+        auc = None
+        if version := model.promoted_version:
+            with suppress(EntryUnavailableError):
+                auc = self.get_summary(model.name, version).metrics.auc
+        return ModelView(model, promoted_versions, training, evaluation, auc)
 
     def _find_job_status(self, job: Job, statuses: Sequence[LocalStatus | None]) -> JobStatus:
         """Only the leader knows why a running job waits."""

@@ -43,6 +43,7 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
     excluded_count: int
     pool_mean_age: float
     stage: Stage
+    collect_seconds: float
 
 
 class EvaluationPoint(msgspec.Struct, frozen=True):
@@ -59,6 +60,7 @@ class ModelView(msgspec.Struct, frozen=True):
     promoted_versions: list[int]  # In the order of their promotions.
     job_status: JobStatus | None  # Of its newest training job that has started.
     running_evaluation: JobStatus | None
+    promoted_auc: float | None = None
 
 
 class View(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,8 +69,9 @@ class View(msgspec.Struct, frozen=True, kw_only=True):
     jobs: list[Job]  # One page, newest first.
     job_count: int = 0  # This and the next are not set in the report of one job.
     current_job_id: int | None = None
-    promoted_version: int | None  # This and the next belong to the selected job's model.
+    promoted_version: int | None  # This and the next two belong to the selected job's model.
     promoted_versions: list[int]  # In the order of their promotions.
+    promoted_auc: float | None = None
     models: list[ModelView] = []  # Empty in the report of one job.
     evaluations: list[EvaluationPoint] = []  # Of the selected job's model.
     unknown_job: str | None = None  # The requested job, if there is no such job.
@@ -156,4 +159,5 @@ def create_point(summary: VersionSummary) -> Point:
         excluded_count=count_excluded_members(summary),
         pool_mean_age=summary.pool_mean_age,
         stage=summary.stage,
+        collect_seconds=summary.phase_seconds.get("collect", 0.0),
     )

@@ -1,5 +1,6 @@
 """Derives each member's outcome from the committed records of one job."""
 
+from collections import defaultdict
 from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from itertools import compress
@@ -20,8 +21,10 @@ from fedauc.rounds.state.records import (
     VersionCommitted,
     VersionRecord,
 )
+from fedauc.screening.interface import MULTIPLIER_DENOMINATOR
 from fedauc.training.contract.volumes import compute_volume_factor
 
+LOWERED, LOWERED_REASON = "lowered", "it kept under half of its weight"
 MIN_LOWERING_FACTOR = 1.5
 RATE_REMEDY = (
     "if it exports another share of its legitimate rows than the other members, set "
@@ -39,6 +42,7 @@ class _MemberHistory:
     decline_reason: str | None = None  # Cleared by a later update.
     declared_row_counts: tuple[int, int] | None = None  # Of the newest update.
     update_count: int = 0
+    prompt_update_count: int = 0  # Those of the rounds that did not wait for slow members.
     kept_update_count: int = 0  # Those up to the version whose weights the job ends with.
     network_update_count: int = 0  # `kept_update_count` at the end of the network stage.
     last_version: int = 0  # The newest version with an update of this member.
@@ -58,6 +62,13 @@ class _MemberHistory:
         positive, negative = map(max, self.report.row_counts, self.declared_row_counts or (0, 0))
         return positive, negative
 
+    def add_finding(self, action: str, reason: str, version: int) -> None:
+        known = self.findings.get(action) or ScreeningFinding(action, reason, version, 0, 0)
+        version_count = known.version_count + (version > known.last_version)
+        self.findings[action] = msgspec.structs.replace(
+            known, last_version=version, version_count=version_count
+        )
+
 
 class MemberOutcomes:
     """Takes the job's records in log order."""
@@ -70,8 +81,10 @@ class MemberOutcomes:
         self._sampling_rate = job.settings.get("legitimate_sampling_rate")
         self._weight_sums = np.zeros((len(job.row_ceilings), 2))
         self._first_version = self._last_waiting_version = start_version + 1
-        self._is_waiting_round = False
-        self._kept_version = start_version
+        self._is_waiting_round, self._prompt_round_count = False, 0
+        self._kept_version = self._version = start_version
+        self.phase_seconds: dict[str, float] = defaultdict(float)
+        self.waiting_rounds: list[tuple[int, float]] = []
         self._overdue_members: set[str] | None = None  # Set if the job was aborted.
         self._is_finished = False
 
@@ -86,10 +99,16 @@ class MemberOutcomes:
         version, snapshot = record.version, record.snapshot
         if self._is_waiting_round:
             self._last_waiting_version = version
-        self._is_waiting_round = snapshot.is_waiting_round
+        if not (is_prompt := version != self._last_waiting_version):
+            self.waiting_rounds.append((version, record.phase_seconds.get("collect", 0.0)))
+        self._prompt_round_count += is_prompt
+        self._is_waiting_round, self._version = snapshot.is_waiting_round, version
+        for phase, seconds in record.phase_seconds.items():
+            self.phase_seconds[phase] += seconds
         for update in record.updates:
             member = self._members[update.member_index]
             member.update_count += 1
+            member.prompt_update_count += is_prompt
             member.last_version, member.decline_reason = version, None
             member.declared_row_counts = update.row_counts
         self._is_finished = snapshot.is_final
@@ -111,6 +130,10 @@ class MemberOutcomes:
         coefficients = np.frombuffer(snapshot.coefficients, np.float32).reshape(-1, 2)
         self._add_weights(record, coefficients)
         self._add_findings(record, version)
+        multipliers = record.snapshot.multipliers if isinstance(record, VersionCommitted) else b""
+        for update, multiplier in zip(record.updates, multipliers, strict=False):
+            if 2 * multiplier < MULTIPLIER_DENOMINATOR and any(update.row_counts):
+                self._members[update.member_index].add_finding(LOWERED, LOWERED_REASON, version)
 
     def add_repetition(self, record: RoundRepeated) -> None:
         self._is_waiting_round = record.attempt.snapshot.is_waiting_round
@@ -118,7 +141,7 @@ class MemberOutcomes:
             member = self._members[update.member_index]
             member.has_connected, member.decline_reason = True, None
             member.has_discarded_update = True
-        self._add_findings(record.attempt, record.attempt.version - 1)
+        self._add_findings(record.attempt, record.attempt.version)
 
     def _add_weights(self, record: VersionRecord, coefficients: NDArray[np.float32]) -> None:
         """Screening can remove a weight without a finding. A closed class has no weights at all."""
@@ -136,22 +159,18 @@ class MemberOutcomes:
                 first_version = member.weightless_since_version or record.version
                 member.weightless_since_version = 0 if has_weight else first_version
 
-    def _add_findings(self, record: VersionRecord, newest_version: int) -> None:
-        version = record.version
-        for findings in (record.snapshot.findings, record.refusals):
-            for finding in findings:
-                member = self._members[finding.member_index]
-                first = ScreeningFinding(finding.action, finding.reason, version, version, 1)
-                known = member.findings.get(finding.action, first)
-                version_count = known.version_count + (version > known.last_version)
-                member.findings[finding.action] = msgspec.structs.replace(
-                    known, last_version=version, version_count=version_count
-                )
-                if finding.action == "excluded":
-                    member.exclusion_version = newest_version
+    def _add_findings(self, record: VersionRecord | JobAborted, version: int) -> None:
+        """`version` is the one that the record's round was to create."""
+        findings = () if isinstance(record, JobAborted) else record.snapshot.findings
+        for finding in (*findings, *record.refusals):
+            member = self._members[finding.member_index]
+            member.add_finding(finding.action, finding.reason, version)
+            if finding.action == "excluded":
+                member.exclusion_version = self._version
 
     def add_abort(self, record: JobAborted) -> None:
         self._overdue_members = set(record.missing_members)
+        self._add_findings(record, self._version + 1)
 
     def list_table_findings(self) -> list[DataFinding]:
         reports = [member.report for member in self._members.values() if member.report]
@@ -172,6 +191,11 @@ class MemberOutcomes:
             data_findings = _list_data_findings(member, table_keys, is_new_data_expected)
             data_findings += _list_volume_findings(member, self._sampling_rate)
             has_new_finding = not all(finding.is_steady for finding in data_findings)
+            # Screening lowers honest members at times. That matters only before an exclusion.
+            findings = [
+                x for x in member.findings.values() if x.action != LOWERED or status == "excluded"
+            ]
+            is_absent = 2 * member.prompt_update_count < self._prompt_round_count
             outcomes.append(
                 MemberOutcome(
                     name=member.name,
@@ -184,8 +208,9 @@ class MemberOutcomes:
                     update_count=member.update_count,
                     class_weights=(positive, negative),
                     data_findings=data_findings,
-                    screening_findings=list(member.findings.values()),
-                    needs_attention=bool(detail or member.findings or has_new_finding),
+                    screening_findings=findings,
+                    needs_attention=bool(detail or findings or has_new_finding),
+                    is_slow=is_absent and status in ("participated", "discarded"),
                 )
             )
         return outcomes

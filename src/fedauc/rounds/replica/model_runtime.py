@@ -143,7 +143,10 @@ class ModelRuntime:
         if job and job.job_id == job_id and not self.has_pending_abort():
             missing_members = self.get_job_status(job).missing_members
             reason = reason[:MAX_FAILURE_LENGTH]
-            self._abort = JobAborted(job_id, state, reason, missing_members, author=author)
+            refusals = self._leader.participation.list_refusals() if self._leader else []
+            self._abort = JobAborted(
+                job_id, state, reason, missing_members, refusals, author=author
+            )
             self.stop_rounds()
 
     def handle_new_worker_host(self) -> None:

@@ -257,6 +257,7 @@ class JobAborted(BaseRecord, frozen=True):
     state: Literal["failed", "cancelled"]
     reason: str
     missing_members: list[str] = []  # From the open round, if it was overdue.
+    refusals: list[Finding] = []  # Members whose update failed admission in that round.
 
 
 AllowlistRecord = CertificatesRevoked | KeyChanged

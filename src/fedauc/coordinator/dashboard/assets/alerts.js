@@ -25,13 +25,19 @@ function findLastPromotion(job, promotedVersions) {
 }
 
 // Green means that the job's model is the promoted one now.
-function createPromotionAlerts(job, promotedVersions) {
+function createPromotionAlerts({ status: { job }, report, promoted_versions: promotedVersions, promoted_auc: promotedAuc }) {
   const { last_version: lastVersion, promotion, is_trial: isTrial } = job;
   const [version, successor] = findLastPromotion(job, promotedVersions);
   const [previous, current] = [promotedVersions.at(-2), promotedVersions.at(-1)];
   const describeRollback = (withdrawn) => `Version ${withdrawn} was rolled back; version ${current} is promoted`;
   const alerts = previous > current && previous !== version ? [createAlert("orange", describeRollback(previous))] : [];
-  const addAlert = (color, title) => alerts.push(createAlert(color, title, promotion?.reason));
+  const manual = report?.manual_promotions.findLast((item) => item.version === version);
+  const lines = [
+    manual && `${manual.operator} promoted version ${version} at ${formatTime(manual.promoted_at)}.`,
+    manual && !successor && promotedAuc !== null && `Its held-out AUC is ${formatScore(promotedAuc)}.`,
+    promotion && `${version && version !== lastVersion ? `The job's decision on version ${lastVersion}: ` : ""}${promotion.reason}`,
+  ];
+  const addAlert = (color, title) => alerts.push(createAlert(color, title, ...lines));
   if (successor < version) addAlert("orange", describeRollback(version));
   else if (successor) addAlert("blue", `Version ${version} was promoted; version ${successor} has replaced it`);
   else if (version) {
@@ -42,16 +48,13 @@ function createPromotionAlerts(job, promotedVersions) {
   return alerts;
 }
 
-function createAttentionLines(members) {
-  const namesByReason = {};
-  for (const { name, status, screening_findings: findings } of members) {
-    const reason = ["participated", "pending", "not_counted"].includes(status)
-      ? `${findings.length ? "screening" : "data"} findings` : status.replaceAll("_", " ");
-    (namesByReason[reason] ??= []).push(name);
-  }
-  return Object.entries(namesByReason).map(([reason, names]) =>
-    createElement("a", { href: "#members" }, `${reason}: ${formatNames(names)}`));
+function getAttentionReason({ status, screening_findings: findings, detail }) {
+  if (!["participated", "pending", "not_counted"].includes(status)) return status.replaceAll("_", " ");
+  return `${findings.length || detail ? "screening" : "data"} findings`;
 }
+
+const createFilterLink = (filter, members) => createElement("a", { href: "#members", "data-filter": filter },
+  `${filter}: ${formatNames(members.map((member) => member.name))}`);
 
 function renderClusterAlerts({ replicas, models }) {
   const alerts = [];
@@ -70,17 +73,8 @@ function renderClusterAlerts({ replicas, models }) {
   setContent("alerts", ...alerts);
 }
 
-// An evaluation's page has its own warning. Other pages have those of the model's last day.
-function createEvaluationAlerts({ status, evaluations }) {
-  const job = status?.job;
-  const results = job?.evaluated_version
-    ? [{ job_id: job.job_id, figures: job.evaluation }] : evaluations.filter(({ day }) => day === evaluations.at(-1).day);
-  return results.filter(({ figures }) => figures?.warning).map(({ job_id: jobId, figures }) => createAlert(
-    "red", `Do not trust the evaluation of job ${jobId}`, `It counted ${formatCount(figures.member_count)} members. ${figures.warning}`));
-}
-
 function renderJobAlerts(view) {
-  const { status, report, points, unknown_job: unknownJob, promoted_versions: promotedVersions } = view;
+  const { status, report, points, unknown_job: unknownJob } = view;
   const alerts = [];
   const job = status?.job;
   if (unknownJob !== null) {
@@ -88,7 +82,11 @@ function renderJobAlerts(view) {
   }
   if (job?.reason) alerts.push(createAlert(STATE_COLORS[job.state], `Job ${job.state}`, job.reason));
   if (job?.state === "queued" && status.waiting_reason) alerts.push(createAlert("blue", `This job is ${status.waiting_reason}`));
-  if (job) alerts.push(...createPromotionAlerts(job, promotedVersions), ...createEvaluationAlerts(view));
+  if (job) alerts.push(...createPromotionAlerts(view));
+  if (job?.evaluation?.warning) {
+    const { member_count: count, warning } = job.evaluation;
+    alerts.push(createAlert("red", "Do not trust this evaluation until you know the cause", `It counted ${formatCount(count)} members. ${warning}`));
+  }
   const tableFindings = report?.table_findings ?? [];
   if (tableFindings.length) {
     const hasFault = tableFindings.some((finding) => finding.is_fault);
@@ -107,7 +105,13 @@ function renderJobAlerts(view) {
   const members = allMembers.filter((member) => member.needs_attention);
   if (members.length) {
     const title = `Members that need attention: ${formatCount(members.length)} of ${formatCount(allMembers.length)}`;
-    alerts.push(createAlert("orange", title, ...createAttentionLines(members)));
+    alerts.push(createAlert("orange", title, ...[...Map.groupBy(members, getAttentionReason)].map((group) => createFilterLink(...group))));
+  }
+  const slowMembers = allMembers.filter((member) => member.is_slow);
+  if (slowMembers.length) {
+    const seconds = report.waiting_rounds.reduce((sum, round) => sum + round[1], 0).toFixed(1);
+    const title = `${formatCount(report.waiting_rounds.length)} rounds waited ${seconds} s for slow members`;
+    alerts.push(createAlert("orange", title, createFilterLink("slow", slowMembers)));
   }
   setContent("job-alerts", ...alerts);
 }

@@ -93,8 +93,7 @@ function renderChart(id, {
     container.firstChild.replaceChildren(
       ...series.filter((item) => item.values[index] !== null).map((item) => {
         const value = index === null ? "" : ` ${formatY(item.values[index])}${item.notes?.[index] ?? ""}`;
-        const color = item.dotColors?.[index] ?? item.color;
-        return createElement("span", { class: `series ${color}${item.isScatter ? " hollow" : ""}` }, item.label + value);
+        return createElement("span", { class: `series ${item.color}${item.isScatter ? " hollow" : ""}` }, item.label + value);
       }),
       createElement("span", { class: "muted" }, index === null ? "" : formatX(xValues[index])),
     );

@@ -18,7 +18,7 @@ function listTrainingTiles({ status, newest, promoted_version: promotedVersion }
   const { metrics } = newest;
   const elapsedSeconds = (newest.created_at - job.started_at).toFixed(1);
   return [
-    ["Held-out AUC", metrics.auc.toFixed(4), `partial AUC ${metrics.partial_auc.toFixed(4)}`],
+    ["Held-out AUC", metrics.auc.toFixed(4), `of version ${newest.version}; partial AUC ${metrics.partial_auc.toFixed(4)}`],
     ["Recall at 0.1% false positives", formatPercent(metrics.recall_at_0_1_percent), `average precision ${metrics.average_precision.toFixed(3)}`],
     ["Version", String(newest.version), describePromotedVersion(promotedVersion)],
     ["Rounds", formatCount(newest.version - job.start_version), `of at most ${formatCount(job.round_count)}, in ${elapsedSeconds} s`],
@@ -55,7 +55,7 @@ function computeAucAxisStart(values) {
   return findMin(values.slice(Math.min(firstIndex, Math.floor((values.length - 1) / 2))));
 }
 
-function renderCharts({ status, newest, points }) {
+function renderCharts({ status, newest, points, report }) {
   if (!newest) {
     for (const chart of document.querySelectorAll("#charts section > div")) {
       chart.replaceChildren(createNote("No committed version yet."));
@@ -98,8 +98,16 @@ function renderCharts({ status, newest, points }) {
     series: [createSeries("mean age", "blue", "pool_mean_age")],
     formatY: (value) => value.toFixed(2), minStep: 0.1, isFilled: true,
   });
+  const waitingRounds = new Map(report?.waiting_rounds);
   setChart("gaps", {
-    series: [{ label: "interval", color: "blue", values: gaps }],
+    series: [
+      { label: "interval", color: "blue", values: gaps },
+      createSeries("collect", "green", "collect_seconds"),
+      {
+        label: "waiting round", color: "orange", isScatter: true, dotColors: [],
+        values: points.map(({ version }) => waitingRounds.get(version) ?? null),
+      },
+    ],
     formatY: (value) => `${value.toFixed(3)} s`,
   });
   renderScoreChart(newest.metrics);
@@ -111,32 +119,43 @@ function renderView(view) {
   const title = job ? `${describeJob(job, view.models)}: ${job.name}` : view.unknown_job === null ? "No job yet" : "Unknown job";
   setContent("title", title);
   document.title = `${title}${job ? ` (${job.state})` : ""} – fedauc`;
-  setContent("state", job ? createStateBadge(job.state) : "");
+  setContent("state", job ? createStateBadge(job.state) : "", job?.is_trial && !job.evaluated_version ? createBadge("trial", "blue") : "");
   setContent("updated", `${embeddedView ? "Report of" : "Updated"} ${formatTime(view.generated_at)}`);
   document.getElementById("current-link").hidden = !view.current_job_id || view.current_job_id === job?.job_id;
   for (const element of document.querySelectorAll(".requires-job")) element.hidden = !job;
   for (const element of document.querySelectorAll(".requires-training")) element.hidden = !job || Boolean(job.evaluated_version);
   for (const render of [
     renderClusterAlerts, renderJobAlerts, renderTiles, renderCharts, renderEvaluations, renderEvaluationResult,
-    renderMembers, renderModels, renderJobs, renderJobPages, renderReplicas, renderRoles, renderThresholds, renderLineage,
+    renderPhases, renderServedVersions, renderMembers, renderModels, renderJobs, renderJobPages, renderReplicas, renderRoles, renderThresholds, renderLineage,
   ]) render(view);
 }
 
 async function pollView() {
+  let isRefused = false;
   try {
     // `location.origin` has no user name and password, which `fetch` refuses in a URL.
     const url = new URL(`view${location.search}`, location.origin + location.pathname);
     const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })
       .catch(() => Promise.reject(new Error("This replica does not answer.")));
+    isRefused = response.status === 401;
     if (!response.ok) throw new Error(await response.text());
+    const isFirstView = !currentView;
     renderView(await response.json());
+    // The browser has scrolled to the fragment while the page was still empty.
+    if (isFirstView) document.getElementById(location.hash.slice(1))?.scrollIntoView();
     setContent("stale");
   } catch (error) {
-    setContent("stale", createAlert("red", "This page is not updating; try another replica", error.message));
+    const remedy = isRefused ? "reload it, and log in with the new password" : "try another replica";
+    setContent("stale", createAlert("red", `This page is not updating; ${remedy}`, error.message));
   }
   setTimeout(pollView, POLL_INTERVAL_MS);
 }
 
 document.addEventListener("input", () => currentView && renderView(currentView));
+document.addEventListener("click", ({ target }) => {
+  if (!target.dataset.filter) return;
+  document.getElementById("member-filter").value = target.dataset.filter;
+  renderMembers(currentView);
+});
 if (embeddedView) renderView(embeddedView);
 else pollView();

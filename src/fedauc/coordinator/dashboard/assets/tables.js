@@ -6,6 +6,11 @@ const STATE_COLORS = {
   leader: "green", follower: "blue", unreachable: "red",
   participated: "green", counted: "green", pending: "blue", declined: "red", excluded: "red",
 };
+const PHASES = {
+  prepare: "Opening the round", collect: "Members compute and upload, and read their files in the first round",
+  decide: "Screening", sum: "The masked sum", step: "The optimizer's step, or the growth of rules", snapshot: "Preparing the next round",
+  evaluate: "Scoring the held-out table", parent_commit: "Replicating the previous version, during the other phases",
+};
 
 const createStateBadge = (state) => createBadge(state.replaceAll("_", " "), STATE_COLORS[state] ?? "orange");
 const describePromotedVersion = (version) => version ? `version ${version} is promoted` : "no version is promoted";
@@ -36,19 +41,13 @@ function listMembers({ status, report, evaluation }) {
       needs_attention: member.status !== "counted",
     }));
   }
-  const { job } = status;
-  const missingNames = new Set(job.state === "running" && status.waiting_reason ? status.missing_members : []);
-  return report.members.map((member) => {
-    if (missingNames.has(member.name) && ["participated", "pending"].includes(member.status)) {
-      return { ...member, status: "missing", detail: "The open round has no update from it." };
-    }
-    return member.status === "pending" && !["queued", "running"].includes(job.state) ? { ...member, status: "not_counted" } : member;
-  });
+  const hasEnded = !["queued", "running"].includes(status.job.state);
+  return report.members.map((member) => member.status === "pending" && hasEnded ? { ...member, status: "not_counted" } : member);
 }
 
 // Returns the member's status, and what screening did in only some versions.
-function listOutcomes({ status, screening_findings: findings }) {
-  return [status.replaceAll("_", " "), ...findings.filter(({ action }) => action !== status).map(({ action, version_count: count }) =>
+function listOutcomes({ status, screening_findings: findings, is_slow: isSlow }) {
+  return [status.replaceAll("_", " "), ...isSlow ? ["slow"] : [], ...findings.filter(({ action }) => action !== status).map(({ action, version_count: count }) =>
     `${action} in ${formatCount(count)} ${count === 1 ? "version" : "versions"}`)];
 }
 
@@ -59,13 +58,17 @@ function createOutcomeBadges(member) {
   return createLines([createBadge(status, color), ...actions.map((action) => createBadge(action, "orange"))]);
 }
 
-function createMemberRow(member, isEvaluation) {
-  const findings = [
+function listFindings(member) {
+  return [
     !member.screening_findings.some(({ action }) => action === member.status) && member.detail,
     ...member.data_findings.filter(({ text }) => !member.detail.includes(text))
       .map(({ text, is_steady: isSteady }) => `Data${isSteady ? ", as in earlier jobs" : ""}: ${text}`),
     ...member.screening_findings.map(describeScreeningFinding),
-  ];
+  ].filter(Boolean);
+}
+
+function createMemberRow(member, isEvaluation) {
+  const findings = listFindings(member);
   return [
     member.name,
     createOutcomeBadges(member),
@@ -73,7 +76,7 @@ function createMemberRow(member, isEvaluation) {
     ...isEvaluation ? [] : [
       member.class_weights.map(formatRate).join(" / "), formatCount(member.update_count), formatDigest(member.data_digest),
     ],
-    findings.some(Boolean) ? createLines(findings) : "",
+    findings.length ? createLines(findings) : "",
   ];
 }
 
@@ -81,9 +84,10 @@ function renderMembers(view) {
   if (!view.report && !view.evaluation) return setContent("members", createNote("The job's records have not been read yet."));
   const filter = document.getElementById("member-filter").value.trim().toLowerCase();
   const getRank = (member) =>
-    4 * Boolean(member.detail) + 2 * member.needs_attention + Boolean(member.screening_findings.length);
+    4 * Boolean(member.detail) + 2 * (member.needs_attention || Boolean(member.is_slow)) + Boolean(member.screening_findings.length);
   const members = listMembers(view)
-    .filter((member) => [member.name, ...listOutcomes(member)].join(" ").toLowerCase().includes(filter))
+    .filter((member) => [member.name, ...listOutcomes(member), member.needs_attention ? getAttentionReason(member) : "", ...listFindings(member)]
+      .some((text) => text.toLowerCase().includes(filter)))
     .sort((a, b) => getRank(b) - getRank(a));
   const isEvaluation = Boolean(view.status.job.evaluated_version);
   const table = createTable(
@@ -109,9 +113,9 @@ function createPromotionBadge(job, promotedVersions) {
   const [version, successor] = findLastPromotion(job, promotedVersions);
   if (successor) return successor < version ? createBadge("rolled back", "orange") : createNote("formerly promoted");
   if (version) return createBadge(`version ${version} is promoted`, "green");
-  if (!job.promotion) return "";
-  if (job.promotion.is_unchanged) return createNote("unchanged");
-  return job.is_trial ? createNote("trial") : createBadge("not promoted", "red");
+  if (job.promotion?.is_unchanged) return createNote("unchanged");
+  if (job.is_trial) return createNote(job.evaluated_version ? "evaluation" : "trial");
+  return job.promotion ? createBadge("not promoted", "red") : "";
 }
 
 function renderModels({ models }) {
@@ -120,7 +124,7 @@ function renderModels({ models }) {
     createElement("a", { href: `?job=${id}` }, `job ${id}`), ...children.flatMap((child) => [" ", child]));
   setContent("models", createTable(
     ["Model", "Members", "Version", "Promoted version", "Last training job", "Its promotion", "Its held-out AUC", "Queue"],
-    models.map(({ summary, promoted_versions: promotedVersions, job_status: status, running_evaluation: evaluation }) => {
+    models.map(({ summary, promoted_versions: promotedVersions, job_status: status, running_evaluation: evaluation, promoted_auc: auc }) => {
       const job = status?.job;
       const queue = [
         evaluation && createJobLine(evaluation.job.job_id, createBadge("running evaluation", "blue")),
@@ -131,7 +135,10 @@ function renderModels({ models }) {
         summary.name,
         formatCount(summary.member_count),
         summary.version || "none",
-        createLines([summary.promoted_version ?? "none", isResultHidden && createBadge("last retrain failed or was refused", "red")]),
+        createLines([
+          summary.promoted_version ?? "none", auc !== null && createNote(`held-out AUC ${formatScore(auc)}`),
+          isResultHidden && createBadge("last retrain failed or was refused", "red"),
+        ]),
         job ? createJobLine(job.job_id, createStateBadge(job.state)) : "none",
         job ? createPromotionBadge(job, promotedVersions) : "",
         job && job.holdout_auc !== null ? createLines([job.holdout_auc.toFixed(4), createNote(`version ${job.last_version}`)]) : "",
@@ -169,11 +176,11 @@ function renderJobs({ jobs, status, models, promoted_versions: promotedVersions 
     if (job.holdout_auc === null) return "";
     const digest = job.table_digests.holdout;
     const isSameTable = digest === selected.table_digests.holdout;
-    const table = digest ? `${isSameTable ? "table" : "another table,"} ${digest.slice(0, 8)}` : "unknown table";
+    const table = digest ? `${isSameTable ? "held-out table" : "another table,"} ${digest.slice(0, 8)}` : "unknown table";
     return createLines([job.holdout_auc.toFixed(4), digest && isSameTable ? createNote(table) : createBadge(table, "orange")]);
   }
   setContent("jobs", createTable(
-    ["Id", ...modelColumn("Model"), "Name", "State", "Versions", "Held-out AUC", "AUC change on the same rows", "Promotion", "Submitted"],
+    ["Id", ...modelColumn("Model"), "Name", "State", "Versions", "AUC", "AUC change on the same rows", "Promotion", "Submitted"],
     jobs.map((job) => [
       job.job_id,
       ...modelColumn(job.model_name),
@@ -187,6 +194,20 @@ function renderJobs({ jobs, status, models, promoted_versions: promotedVersions 
     ]),
     "No job has been submitted.",
   ));
+}
+
+function renderPhases({ report }) {
+  const phases = Object.entries(report?.phase_seconds ?? {});
+  const max = Math.max(...phases.map(([, seconds]) => seconds));
+  setContent("phases", createTable(["Phase", "Seconds", "Share", "Work"], phases.map(([name, seconds]) =>
+    [name, seconds.toFixed(1), createElement("progress", { value: seconds, max, "aria-label": name }), PHASES[name] ?? ""]), "No committed version yet."));
+}
+
+function renderServedVersions({ replicas }) {
+  const groups = replicas.find((replica) => replica.status?.is_serving)?.status.serving_groups ?? [];
+  document.getElementById("serving-section").hidden = !groups.length;
+  setContent("serving", createTable(["Model", "Version", "Candidate", "Members", "Name"], groups.map(({ served, ...group }) =>
+    [group.model_name, served ? served.version || "none" : "not reported", served?.candidate_version || "", formatCount(group.member_count), group.member_names]), ""));
 }
 
 function createReplicaVersions({ version, model_versions: versions }) {
