@@ -75,7 +75,7 @@ def test_offline_page_of_a_real_cluster_agrees_with_its_dashboard(tmp_path):
             await expect(page.locator("#members tbody tr")).to_have_count(8)
             await expect(page.locator("#phases [data-key=collect]")).to_be_visible()
             await expect(page.locator("#replicas tbody tr")).to_have_count(3)
-            await expect(page.locator("#serving [data-label=Members]").first).to_be_visible()
+            await expect(page.locator("#serving table")).to_be_visible(visible=bool(arguments))
 
     with run_cluster(tmp_path) as cluster:
         cluster.client.wait_for_job(cluster.submit_job(name="<b>daily", rounds=5).job_id)

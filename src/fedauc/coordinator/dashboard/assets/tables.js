@@ -198,15 +198,15 @@ function renderJobs({ jobs, status, models, promoted_versions: promotedVersions 
 
 function renderPhases({ report }) {
   const phases = Object.entries(report?.phase_seconds ?? {});
-  const max = Math.max(...phases.map(([, seconds]) => seconds));
+  const max = phases.reduce((sum, [, seconds]) => sum + seconds, 0);
   setContent("phases", createTable(["Phase", "Seconds", "Share", "Work"], phases.map(([name, seconds]) =>
     [name, seconds.toFixed(1), createElement("progress", { value: seconds, max, "aria-label": name }), PHASES[name] ?? ""]), "No committed version yet."));
 }
 
 function renderServedVersions({ replicas }) {
   const groups = replicas.find((replica) => replica.status?.is_serving)?.status.serving_groups ?? [];
-  document.getElementById("serving-section").hidden = !groups.length;
-  setContent("serving", createTable(["Model", "Version", "Candidate", "Members", "Name"], groups.map(({ served, ...group }) =>
+  document.getElementById("serving-section").hidden = !groups.length || Boolean(embeddedView);
+  setContent("serving", createTable(["Model", "Version", "Candidate", "Members", "Names"], groups.map(({ served, ...group }) =>
     [group.model_name, served ? served.version || "none" : "not reported", served?.candidate_version || "", formatCount(group.member_count), group.member_names]), ""));
 }
 
