@@ -69,14 +69,17 @@ class IncrementalScores:
         is_training: bool = False,
     ) -> None:
         """`increments` start with the job's first. See `ScoredRows` for `is_training`."""
-        weights = np.frombuffer(get_network_weights(increments), np.float32)
-        score_rows = partial(model.compute_scores, weights)
-        if not is_training:
-            score_rows = partial(compute_precise_scores, model, weights)
-        self.network_scores, self.blocks = [], []
-        for rows in blocks:
-            self.network_scores.append(score_rows(rows))
-            self.blocks.append(ScoredRows(rows, self.network_scores[-1], is_training))
+        self.weights = get_network_weights(increments)
+        score_rows = model.compute_scores if is_training else partial(compute_precise_scores, model)
+        self._rows, self._is_training = list(blocks), is_training
+        weights = np.frombuffer(self.weights, np.float32)
+        self.network_scores = [score_rows(weights, rows) for rows in self._rows]
+        self.replace_increments(increments)
+
+    def replace_increments(self, increments: EncodedIncrements) -> None:
+        """Take those of another model with the same `weights`, whose scores take longest."""
+        pairs = zip(self._rows, self.network_scores, strict=True)
+        self.blocks = [ScoredRows(rows, scores, self._is_training) for rows, scores in pairs]
         self.increment_count = 0
         # The newest increment of `set_increments`, and the blocks before it.
         self._checkpoint: tuple[bytes, list[ScoredRows]] | None = None

@@ -9,7 +9,7 @@ import numpy as np
 from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.algorithms.model import FloatArray, Model, compute_precise_scores
 from fedauc.algorithms.parallel import map_in_parallel
-from fedauc.training.contract.incremental_scores import IncrementalScores
+from fedauc.training.contract.incremental_scores import IncrementalScores, get_network_weights
 from fedauc.training.contract.increments import Increments
 from fedauc.training.contract.interface import TrainingError
 from fedauc.training.holdout.chunks import Part, decode_part, get_chunk_index, get_chunk_part
@@ -39,13 +39,15 @@ class HoldoutEvaluator:
         return msgspec.msgpack.encode(map_in_parallel(score_chunk, list(self._chunks)))
 
     def score_increments(self, increments: Increments, increment_count: int) -> bytes:
-        if len(increments) == increment_count:
-            blocks = chain.from_iterable(self._chunks.values())
-            self._boosted = IncrementalScores(self._model, blocks, increments)
-        else:
+        if len(increments) < increment_count:
             assert self._boosted
             assert self._boosted.increment_count + len(increments) == increment_count
             self._boosted.add_increments(increments)
+        elif self._boosted and self._boosted.weights == get_network_weights(increments):
+            self._boosted.replace_increments(increments)
+        else:
+            blocks = chain.from_iterable(self._chunks.values())
+            self._boosted = IncrementalScores(self._model, blocks, increments)
         parts = [scores.tobytes() for scores in self._boosted.get_scores()]
         return msgspec.msgpack.encode(list(zip(self._chunks, parts[::2], parts[1::2], strict=True)))
 
