@@ -37,15 +37,26 @@ def test_small_relative_error_of_the_fraud_sums_has_a_bounded_effect(target):
     assert np.mean(changes) < 5 * RELATIVE_ERROR
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_leaves_that_no_step_row_matches_share_one_step(seed):
-    """A pattern in two intervals gets many overlapping leaves. The step rows lack its region."""
+def measure_changes(seed, copy_count, round_count):
+    """Return each round's largest change of a score. The step rows lack a pattern's region."""
     class_rows = np.random.default_rng(seed).standard_normal((2, 20_000, 2), np.float32)
     class_rows[0, 10_000:] = 1.3 + abs(class_rows[0, 10_000:]) / 4
     class_rows[:, :1000][class_rows[:, :1000].min(axis=2) > 1] = 0
-    scores = np.zeros((2, 20_000), np.float32)
-    rounds = run_boosting(list_plain_inputs(2), class_rows, scores, seed=seed, step_row_count=1000)
-    history = [
-        item.ensemble.compute_scores(class_rows[0], scores[0]) for item in islice(rounds, 12)
-    ]
-    assert 1 < abs(np.diff(history, axis=0)).max() < 2 * MAX_NEWTON_STEP
+    class_rows, scores = class_rows.repeat(copy_count, axis=2), np.zeros((2, 20_000), np.float32)
+    features = list_plain_inputs(2 * copy_count)
+    rounds = run_boosting(features, class_rows, scores, seed=seed, step_row_count=1000)
+    ensembles = (item.ensemble for item in islice(rounds, round_count))
+    history = [ensemble.compute_scores(class_rows[0], scores[0]) for ensemble in ensembles]
+    return abs(np.diff(history, axis=0)).max(axis=1)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_leaves_that_no_step_row_matches_share_one_step(seed):
+    assert 1 < measure_changes(seed, copy_count=1, round_count=12).max() < 2 * MAX_NEWTON_STEP
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_steps_converge_although_the_covariances_miss_an_overlap(seed):
+    """A synthetic row breaks the equality of copied columns, so their leaves seem independent."""
+    changes = measure_changes(seed, copy_count=10, round_count=14)
+    assert changes[-4:].max() < 2 * MAX_NEWTON_STEP

@@ -29,7 +29,7 @@ class GrowthRates(NamedTuple):
 FRAUD_ROW_COUNTS = 40_000, 640_000
 RATES = (
     GrowthRates(0.7, 0.25, 2, 4000, 0, 0.6, 16_000, 100, 256, 30, 8),
-    GrowthRates(0.95, 0.5, 5, 1500, 2, 0.2, 40_000, 400, 800, 300, 50),
+    GrowthRates(0.9, 0.33, 6, 1500, 2, 0.2, 40_000, 400, 800, 300, 30),
 )
 
 

@@ -51,7 +51,8 @@ def grow_initial_nodes(
         deviations = noise_multiplier * np.array(request.max_row_norms) / step_counts
         noisy_sums = _add_secret_noise(means, deviations) * totals[:, None]
         sums = open_sums(request, noisy_sums, tuple(deviations * totals))
-        grow_nodes(grower, request, sums, rates, generator)
+        values = rates.learning_rate * grower.leaves.proposed_values.astype(np.float64)
+        grow_nodes(grower, request, sums, values, rates, generator)
     return encode_state(grower)
 
 

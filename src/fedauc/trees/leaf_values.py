@@ -9,7 +9,8 @@ covariances between leaves:
 The covariances are not rescaled to the members' curvatures. That would break the linear
 dependencies between leaves, and a step for a thousand of them would diverge. So would one for
 overlapping leaves that no step row matches. Each leaf therefore also gets a synthetic row, and the
-rows' weights are raked to the members' masses.
+rows' weights are raked to the members' masses. The covariances can still be wrong, so a step that
+the next sums reverse lowers the following ones.
 See journal/decisions/wide-rounds.md.
 """
 
@@ -37,10 +38,11 @@ MASS_THRESHOLD = 2.0  # In standard deviations of a residual's noise.
 # scores in every round. Its sibling still gets the split's step.
 MIN_COMPLEMENT = 0.4
 CURVATURE_POWER = 0.6  # Below 1, a step also stays small on rows with little curvature.
-STEP_ROW_COUNT = 12_000  # The most step rows in the covariances.
+STEP_ROW_COUNT = 6000  # The most step rows in the covariances.
 # In typical weights of a step row: that of a synthetic row, and the share that raking ignores.
 SYNTHETIC_WEIGHT, RAKING_PRIOR = 0.3, 0.1
 RAKING_ITERATION_COUNT, MAX_SOLVER_ITERATION_COUNT = 5, 30
+STEP_RECOVERY = 1.2  # Per round.
 SOLVER_TOLERANCE = 1e-4  # Of the squared norm of the remaining residuals.
 
 
@@ -82,6 +84,17 @@ def compute_leaf_values(
     diagonal -= np.minimum(sums.total_mass * shares * (1 - shares), curvatures)
     values[kept] = _solve_system(matches, diagonal / sums.total_mass, residuals[kept])
     return (rates.joint_rate / sums.total_mass * values).clip(-MAX_NEWTON_STEP, MAX_NEWTON_STEP)
+
+
+def adapt_step_factor(step_factor: float, request: RoundRequest, sums: OpenedSums) -> float:
+    """Lower `step_factor` if the last step has overshot, and otherwise raise it towards 1.
+
+    The proposed values precede that step, so the residuals along them are the share that it left.
+    """
+    values = request.proposed_values.astype(np.float64)
+    residuals, masses = (array[: request.leaf_count] for array in sums[:2])
+    remaining_share = values @ residuals / (values**2 @ (masses.clip(0) + sums.ridge) + 1e-9)
+    return min(float(step_factor * STEP_RECOVERY / (1 - min(remaining_share, 0)) ** 2), 1.0)
 
 
 def match_leaves(

@@ -15,11 +15,11 @@ from fedauc.trees.state import Candidates, GrowerState
 
 NOMINAL_FRAUD_ROWS = 40_000  # With fewer, the probe count follows their square root.
 MIN_PROBE_COUNT = 40
-PROBE_COLUMN_COUNT = 14
+PROBE_COLUMN_COUNT = 12
 ORDERED_CELL_COUNT = 10
-NORM_LIMIT_FACTOR = 0.8  # Of the root mean square of the rows' norms.
+NORM_LIMIT_FACTOR = 0.9  # Of the root mean square of the rows' norms.
 LEAF_SCALE = 1.5  # A leaf's sum sets a value, so it gets less relative noise than a cell.
-SCALE_EXPONENT = 0.25
+SCALE_EXPONENT = 0.33
 MIN_SCALED_SHARE = 0.003
 
 

@@ -13,7 +13,13 @@ from fedauc.trees.growth_rates import GrowthRates
 from fedauc.trees.nodes import NO_COLUMN, pack_masks
 from fedauc.trees.planning import draw_order
 from fedauc.trees.request import RoundRequest
-from fedauc.trees.splitting import OpenedSums, compute_newton_steps, select_largest, split_probes
+from fedauc.trees.splitting import (
+    Array,
+    OpenedSums,
+    compute_newton_steps,
+    select_largest,
+    split_probes,
+)
 from fedauc.trees.state import Candidates, GrowerState, join_candidates
 
 PRIORITY_DECAY = 0.93  # Per round in the queue.
@@ -28,17 +34,22 @@ def grow_nodes(
     state: GrowerState,
     request: RoundRequest,
     sums: OpenedSums,
+    values: Array,
     rates: GrowthRates,
     generator: np.random.Generator,
 ) -> None:
-    """Replace the leaves of `state` by the children of the probes, and queue both."""
+    """Replace the leaves of `state` by the children of the probes, and queue both.
+
+    `values` are the leaves' own. Overlapping leaves share their step, and so their priority.
+    """
     leaves, children = state.leaves, split_probes(state, request, sums, rates)
     residuals, masses, noise_variances = (array[: len(leaves)] for array in sums[:3])
     gains = residuals**2 / (request.dispersion * (masses.clip(0) + sums.ridge) + noise_variances)
+    steps = compute_newton_steps(residuals, masses, sums.ridge)
+    gains *= np.sqrt((values / (rates.learning_rate * steps + 1e-12)).clip(0, 1))
     # A repeated leaf has the priority 0, because the queue already has it.
     leaves.priorities[:] = gains * (residuals * leaves.proposed_values * leaves.priorities > 0)
     leaves.shares[:] = masses.clip(0) / sums.total_mass
-    steps = compute_newton_steps(residuals, masses, sums.ridge)
     leaves.proposed_values[:] = (1 - rates.learning_rate) * steps
     repeated = leaves.select_nodes(
         select_largest(gains, MIN_REPEATED_GAIN, round(rates.split_count))

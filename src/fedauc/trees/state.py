@@ -106,6 +106,7 @@ class GrowerState(msgspec.Struct, kw_only=True):
     counts: Counts | None = None
     level_edges: LevelEdges = {}
     network_weight: float = 1.0
+    step_factor: float = 1.0  # See `leaf_values.py`.
     gains: list[float] = []  # By round: see `grower.py`.
     # bool [column_count, 2, BIN_COUNT]: the sums lack the bin's rows of that class.
     distorted_bins: np.ndarray
