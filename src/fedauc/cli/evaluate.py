@@ -84,7 +84,7 @@ def show_evaluation(
         _print_thresholds(result.loss_thresholds, "expected loss", amount_column)
         _print_segments(result, by, amount_column or weight_column)
         print()
-    if amount_column and not ExpectedLoss(trained_model, fraud_rate).thresholds:
+    if amount_column and not ExpectedLoss(trained_model, amount_column, fraud_rate).thresholds:
         print(
             "warning: the thresholds by expected loss are fitted to these rows; see `fedauc adapt`"
         )
@@ -221,7 +221,7 @@ def _print_limits(selection_error: str, models: "list[TrainedModel | str]") -> N
     print(RESERVED_ROWS_WARNING if has_reserved_rows else MEMBER_ROWS_WARNING)
     reports = [m.adaptation.report for m in models if not isinstance(m, str) and m.adaptation]
     if days := [report.last_day for report in reports if report.last_day]:
-        print(f"warning: the adaptation has used rows up to {max(days)}; use later rows")
+        print(f"warning: any row up to {max(days)} may have trained the adaptation")
 
 
 def _print_metrics(evaluations: dict[str, "Evaluation"], is_untrained: bool) -> None:

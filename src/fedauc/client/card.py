@@ -149,7 +149,7 @@ def _describe_privacy(model: TrainedModel) -> Iterator[str]:
     else:
         yield "Updates were not hidden: one replica could read them, and compute rows from them."
     if lineage and lineage.sum_noise is not None:
-        yield f"Sums of few rows had noise times sum_noise, which was {lineage.sum_noise:g}."
+        yield f"The noise in sums of few rows had the setting sum_noise = {lineage.sum_noise:g}."
     yield "Neither the sums nor the model are differentially private, so no epsilon is stated."
     yield "The weight of a rare value, such as a merchant, can show that it has had fraud."
     if model.adaptation:

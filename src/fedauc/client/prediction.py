@@ -77,7 +77,7 @@ class Predictor:
         self._few_rows_encoder = FewRowsEncoder(model.feature_spec, self._scorer.encoder)
         self._fraud_rate = fraud_rate
         self._amount_columns = [amount_column] if amount_column else []
-        self._loss = ExpectedLoss(model, fraud_rate) if amount_column else None
+        self._loss = ExpectedLoss(model, amount_column, fraud_rate) if amount_column else None
         get_threshold = (self._loss or model).get_threshold
         self._threshold = (
             None if false_positive_rate is None else get_threshold(false_positive_rate)

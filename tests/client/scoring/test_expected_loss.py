@@ -2,7 +2,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fedauc.api import FedaucError, Predictor, evaluate_model, export_onnx
+from fedauc.api import FedaucError, Predictor, adapt_model, evaluate_model, export_onnx
 from tests.client.bank import draw_rows, get_labels
 from tests.client.support import run_onnx_outputs
 from tests.data.support import replace_column
@@ -55,8 +55,23 @@ def test_threshold_of_another_fraud_rate_or_of_the_score_is_never_used(shared_mo
         (shared_model, {"amount_column": "amount"}, "needs --fraud-rate"),
         (shared_model, {"amount_column": "amount", "fraud_rate": 0.002}, "fedauc adapt --amount"),
         (adapted_model, {"amount_column": "amount", "fraud_rate": 0.003}, "fedauc adapt --amount"),
-        (adapted_model, {"amount_column": "absent"}, "lacks this column"),
-        (adapted_model, {"amount_column": "channel"}, "expected a number"),
+        (adapted_model, {"amount_column": "velocity"}, "fedauc adapt --amount-column velocity"),
     ]:
         with pytest.raises(FedaucError, match=message):
             Predictor(model, false_positive_rate=0.02, **options).score_table(ROWS[:5])
+    for column, message in ("absent", "lacks this column"), ("channel", "expected a number"):
+        with pytest.raises(FedaucError, match=message):
+            Predictor(adapted_model, amount_column=column).score_table(ROWS[:5])
+
+
+def test_refund_counts_as_no_amount_in_both_classes(shared_model):
+    def fit_thresholds(values):
+        table = ROWS.append_column("euros", [values])
+        options = {"amount_column": "euros", "fraud_rate": 0.002}
+        model = adapt_model(shared_model, table, thresholds_only=True, **options)
+        return evaluate_model(model, table, all_rows=True, **options).loss_thresholds
+
+    amounts = np.random.default_rng(0).normal(50, 50, len(ROWS))
+    assert fit_thresholds(amounts) == fit_thresholds(amounts.clip(0)) != []
+    with pytest.raises(FedaucError, match="most amounts are missing, 0 or negative"):
+        fit_thresholds(-amounts)

@@ -58,6 +58,8 @@ def adapt_model(
         import_extra("lightgbm")
     arguments = allowed_modules, label, csv, time_column, amount_column, may_fork, notes
     dated = DatedTable(model, table, *arguments)
+    if (amounts := dated.rows.weights) is not None and not np.median(amounts):
+        raise DataError("most amounts are missing, 0 or negative", dated.path, column=amount_column)
     report = AdaptationReport(
         outcome="The shared score is kept, as requested.",
         time_column=dated.time_column,
@@ -78,9 +80,9 @@ def adapt_model(
         metrics = _complete_metrics(metrics, model.metrics)
     adaptation = Adaptation(report, len(model.feature_spec.features), model.metrics, trees)
     adapted = replace(model, feature_spec=spec, metrics=metrics, adaptation=adaptation)
-    if rows.weights is None:
+    if rows.weights is None or not amount_column:
         return adapted
-    loss, labels = ExpectedLoss(adapted, None), rows.labels[is_used]
+    loss, labels = ExpectedLoss(adapted, amount_column, None), rows.labels[is_used]
     losses = loss.compute_losses(rows.scores[is_used], rows.weights[is_used])
     thresholds = compute_thresholds(np.sort(losses[labels]), np.sort(losses[~labels]))
     return replace(adapted, adaptation=replace(adaptation, loss_thresholds=thresholds))

@@ -56,7 +56,7 @@ def export_onnx(
     properties: dict[str, object] = {}
     if model.metrics and model.metrics.calibration:
         properties.update(thresholds=model.metrics.thresholds, calibration=model.get_calibration())
-    loss = ExpectedLoss(model, fraud_rate) if amount_column else None
+    loss = ExpectedLoss(model, amount_column, fraud_rate) if amount_column else None
     if loss and amount_column:
         probabilities = _add_probabilities(
             builder, scores, model.get_calibration(), loss.fraud_rate

@@ -50,7 +50,7 @@ class DatedTable:
         self.column_names = (
             source.list_columns() if isinstance(source, Dataset) else source.column_names
         )
-        columns = EvaluatedColumns(spec, weight_column=amount_column)
+        columns = EvaluatedColumns(spec, amount_column=amount_column)
         rows = score_rows(model, self.scorer, source, csv, self.label, spec.labels, columns, notes)
         (self.rows,) = merge_ids([rows], columns)
         self.all_rows = np.ones_like(self.rows.labels)

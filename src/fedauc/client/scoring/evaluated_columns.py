@@ -29,9 +29,11 @@ class EvaluatedColumns:
         segment_column: str | None = None,
         weight_column: str | None = None,
         score_column: str | None = None,
+        amount_column: str | None = None,
     ) -> None:
-        self.segment_column, self.weight_column = segment_column, weight_column
-        self.score_column = score_column
+        """`amount_column` is a `weight_column` in which a fraud row too may be negative."""
+        self.segment_column, self.weight_column = segment_column, amount_column or weight_column
+        self.score_column, self._has_amounts = score_column, bool(amount_column)
         self._matcher = SegmentMatcher(spec, segment_column or "")
         self._segment_indexes: dict[SegmentKey, int] = {}
         self._segment_names: dict[SegmentKey, str] = {}  # The first spelling of each.
@@ -47,10 +49,9 @@ class EvaluatedColumns:
             self._segments.append(self._read_segments(batch, column))
         if column := self.weight_column:
             weights = _read_numbers(batch, column)
-            weights = np.where(labels & (weights < 0), weights, np.fmax(weights, 0))
-            is_valid = ~labels | (np.isfinite(weights) & (weights >= 0))
+            is_valid = ~labels | ~(np.isinf(weights) | (weights < 0) & (not self._has_amounts))
             _require_rows(batch, column, is_valid, "a fraud row's weight must be finite and >= 0")
-            self._weights.append(weights)
+            self._weights.append(np.fmax(weights, 0))
         if column := self.score_column:
             scores = _read_numbers(batch, column)
             _require_rows(batch, column, np.isfinite(scores), "every row needs a finite score")
@@ -65,7 +66,7 @@ class EvaluatedColumns:
             self._scores = [np.concatenate(self._scores)[rows]]
 
     def get_weights(self) -> Numbers | None:
-        """A missing weight is 0, as is a legitimate row's negative one."""
+        """A missing or negative weight is 0."""
         return np.concatenate(self._weights) if self.weight_column else None
 
     def get_scores(self) -> Numbers:

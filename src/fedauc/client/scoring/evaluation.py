@@ -105,8 +105,11 @@ def evaluate_model(
     """
     if (amount_column and weight_column) or (fraud_rate is not None and not amount_column):
         raise DataError("--amount-column replaces --weight-column, and --fraud-rate needs it")
-    label, loss = label or model.label, ExpectedLoss(model, fraud_rate) if amount_column else None
-    columns = EvaluatedColumns(model.feature_spec, by, amount_column or weight_column)
+    label, loss = (
+        label or model.label,
+        ExpectedLoss(model, amount_column, fraud_rate) if amount_column else None,
+    )
+    columns = EvaluatedColumns(model.feature_spec, by, weight_column, amount_column=amount_column)
     scorer = Scorer(model, allowed_modules, may_fork)
     notes = None if all_rows else notes
     rows = score_rows(model, scorer, table, csv, label, model.feature_spec.labels, columns, notes)
