@@ -29,7 +29,7 @@ from fedauc.data.fitting.spec_fitting import LISTED_REASON
 from testing.random_rules import add_random_rules
 from tests.client.bank import PRIVATE_COLUMNS, draw_rows, get_labels
 from tests.client.support import create_basis_model, run_onnx_outputs
-from tests.data.support import replace_column
+from tests.data.support import fit_holdout, replace_column
 from tests.support import wait_until
 
 NEW_ROWS = draw_rows(2, 40_000, date(2026, 4, 1))
@@ -87,6 +87,12 @@ def test_small_bank_keeps_the_figures_that_it_cannot_fit(shared_model, row_count
     assert model.get_threshold(0.001) == shared_model.get_threshold(0.001)
     scores = [item.score for item in model.metrics.thresholds]
     assert scores == sorted(scores, reverse=True)
+
+
+def test_shared_score_is_kept_if_the_trees_would_have_no_column(tmp_path):
+    table = draw_rows(1).select(["event_time", "device", "label"])
+    model = create_basis_model(fit_holdout(tmp_path, table, categorical=("device",)).spec)
+    assert "no column" in adapt_model(model, table).adaptation.report.outcome
 
 
 def test_rows_that_trained_the_shared_model_validate_only_if_few_others_exist(shared_model):

@@ -110,7 +110,7 @@ def create_model_card(
         )
         return Outcome(item.false_positive_rate, item.score, recall, rate)
 
-    # This binomial interval is that of Boyd, Eng and Page (ECML PKDD 2013), in Wilson's form.
+    # It is a mean of one precision per fraud row, and so gets the interval of such a share.
     precision = estimate_share(np.full(len(class_scores[0]), metrics.average_precision))
     shared_metrics = model.get_shared_model().metrics
     assert precision

@@ -120,6 +120,12 @@ def _validate_trees(
     if min(report.training_row_counts + report.validation_row_counts) < MIN_ROW_COUNT:
         return spec, None, report
     inputs = TreeInputs(table, joined_spec, len(spec.features))
+    if not inputs.names:
+        return (
+            spec,
+            None,
+            replace(report, outcome="The shared score is kept: no column adds to it."),
+        )
     if not named:
         inputs.refuse_leaks()
     result = train_trees(table, inputs, is_training, is_validation)
