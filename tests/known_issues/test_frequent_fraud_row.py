@@ -6,6 +6,6 @@ from tests.training.table_jobs import MAX_AUC_LOSS, draw_grid_cell_rows, measure
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no reference row shows its score")
-def test_network_keeps_the_score_of_a_frequent_fraud_row_that_the_reference_lacks(tmp_path):
-    for seed in range(2, 42):  # About one seed in three fails.
+def test_refinement_keeps_the_score_of_a_frequent_fraud_row_that_the_reference_lacks(tmp_path):
+    for seed in range(201, 241):  # About one seed in eight fails.
         assert measure_clipping_loss(tmp_path, draw_grid_cell_rows, seed) < MAX_AUC_LOSS

@@ -7,7 +7,7 @@ from fedauc.training.leader.validation import Validator
 from tests.training.score_lookup import ScoreLookup
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the AUC is validated")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the selection reads the recall")
 def test_step_that_keeps_the_auc_and_loses_the_recall_is_rejected():
     def create_scores(*fraud_scores):
         return np.float32([*np.repeat(fraud_scores, 500), *range(10_000)])

@@ -57,6 +57,10 @@ def test_members_that_miss_the_first_waiting_round_still_extend_the_stage():
     assert counts[Phase.WAITING] == RULES[Phase.WAITING].min_round_count
 
 
+def test_rounds_without_a_score_do_not_end_a_phase():
+    assert count_phases(lambda phases: None if 2 < len(phases) <= 9 else 0.9) == [5 + 7, 4, 0]
+
+
 def test_rounds_without_a_large_member_are_no_plateau():
     """The score rises until round 30, but only in the rounds that have that member."""
 

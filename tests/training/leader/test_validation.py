@@ -9,7 +9,7 @@ import pytest
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.leader.selection import has_clear_loss
+from fedauc.training.leader.selection import compute_ranks, has_clear_loss, has_recall_loss
 from fedauc.training.leader.validation import Validator, ValidatorState
 from testing.in_process import run_rounds
 from tests.training.score_lookup import ROW_COUNT, ScoreLookup
@@ -96,3 +96,34 @@ def test_selected_weights_are_never_clearly_worse_than_the_best_accepted_ones(se
         state = msgspec.msgpack.decode(msgspec.msgpack.encode(validator.state), type=ValidatorState)
     assert validator.get_selected_weights() == versions[state.selection.version].tobytes()
     assert not has_clear_loss(max(ranks, key=np.mean), ranks[state.selection.version])
+
+
+def create_scores(alerted_count, other_rank):
+    """Return 1,000 fraud scores, `alerted_count` of them above all 10,000 legitimate scores."""
+    fraud_scores = np.where(np.arange(1000) < alerted_count, 10_000, 9950)
+    fraud_scores[500:] = other_rank * 10_000
+    return np.float32([*fraud_scores, *range(10_000)])
+
+
+@pytest.mark.parametrize(
+    ("alerted_count", "other_rank", "expected_version"),
+    [(0, 0.906, 0), (200, 0.904, 0), (300, 0.904, 1), (0, 0.95, 1)],
+)
+def test_version_that_halves_the_recall_is_selected_only_with_a_large_gain_of_auc(
+    alerted_count, other_rank, expected_version
+):
+    rows = np.split(np.arange(11_000), [1000])
+    validator = Validator(ScoreLookup(), rows, create_scores(500, 0.9), None)
+    assert validator.validate_step(create_scores(alerted_count, other_rank))
+    validator.select_version(1)
+    assert validator.state.selection.version == expected_version
+
+
+@pytest.mark.parametrize("row_counts", [(16, 16), (100, 1000), (400, 10_000), (4096, 8192)])
+def test_equally_good_versions_rarely_show_a_loss_of_recall(row_counts):
+    generator, loss_count = np.random.default_rng(0), 0
+    for _ in range(100):
+        scores = [generator.normal(y, 1, n) for y, n in zip((2, 0), row_counts, strict=True)]
+        earlier, later = (compute_ranks(*(generator.normal(x, 0.3) for x in scores)) for _ in "ab")
+        loss_count += has_recall_loss(earlier, later)
+    assert loss_count <= 1

@@ -7,6 +7,7 @@ from tests.training import table_jobs
 from tests.training.frequent_row_fit import FREQUENT_ROW, estimate_frequent_row
 from tests.training.table_jobs import (
     MAX_AUC_LOSS,
+    draw_grid_cell_rows,
     draw_price_rows,
     draw_rows,
     measure_clipping_loss,
@@ -28,6 +29,12 @@ def test_clipping_costs_little_auc_with_frequent_rows_at_adjacent_prices(tmp_pat
         return rows
 
     assert measure_clipping_loss(tmp_path, draw_adjacent_rows) < MAX_AUC_LOSS
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_clipping_costs_little_auc_with_frequent_rows_in_one_grid_cell(tmp_path, seed):
+    """The reference lacks the frequent fraud row, so an undamped descent oscillates."""
+    assert measure_clipping_loss(tmp_path, draw_grid_cell_rows, seed) < MAX_AUC_LOSS
 
 
 def test_clipping_keeps_four_fifths_of_the_gain_with_250_fixed_prices(tmp_path, monkeypatch):

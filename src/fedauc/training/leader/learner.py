@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.algorithms.gauss_newton import DEFAULT_LEARNING_RATE, GaussNewton
+from fedauc.algorithms.gauss_newton import DEFAULT_LEARNING_RATE, RAMP_STEP_COUNT, GaussNewton
 from fedauc.algorithms.hyperparameters import Hyperparameters
 from fedauc.algorithms.model import FloatArray, Model
 from fedauc.algorithms.noise import Noise, compute_correlations
@@ -46,6 +46,10 @@ from fedauc.training.leader.stopping import Phase
 from fedauc.training.leader.synthetic_anchor import SyntheticAnchor, has_absent_holders
 from fedauc.training.leader.validation import Validator, ValidatorState
 
+# The reference has no curvature of a pattern that it lacks, so a descent can oscillate. Each of its
+# versions that is not selected raises that damping. In the first steps, it would slow the pattern.
+UNCOVERED_GROWTH_FACTOR, MAX_UNCOVERED_FACTOR = 1.5, 4.0
+
 StepSolver = Callable[[Gradient], OptimizerState]
 
 
@@ -64,6 +68,7 @@ class LearnerState(msgspec.Struct):
     synthetic_anchor: bytes | None = None
     has_absent_holders: bool = False  # In the last round of a job with an anchor.
     overfitting: OverfittingState = msgspec.field(default_factory=OverfittingState)
+    uncovered_factor: float = 1.0
 
 
 class Step(NamedTuple):
@@ -133,6 +138,7 @@ class Learner:
             self._anchor = encode_anchor(full_model, average, rows.unlabelled)
         self._empty_round_count = state.empty_round_count
         self._needs_slow_members, self._overfitting = state.needs_slow_members, state.overfitting
+        self._uncovered_factor = state.uncovered_factor
         self._plan, self._has_absent_holders = plan, state.has_absent_holders
         self._synthetic_anchor = SyntheticAnchor(plan, rows, state.synthetic_anchor)
 
@@ -150,6 +156,7 @@ class Learner:
             self._synthetic_anchor.state,
             self._has_absent_holders,
             self._overfitting,
+            self._uncovered_factor,
         )
 
     def is_waiting_round(self) -> bool:
@@ -180,6 +187,7 @@ class Learner:
             is_refinement=self.schedule.get_phase() is not Phase.DESCENT,
             anchor_gradient=anchor_gradient,
             l1_factor=self._overfitting.l1_factor * self.schedule.get_regularization_factor(),
+            uncovered_factor=self._uncovered_factor,
             loss_ratio=compute_loss_ratio(
                 self._settings.objective,
                 self.tables.histograms.astype(np.float64),
@@ -295,6 +303,10 @@ class Learner:
                 schedule.is_waiting_round() and absent_share < schedule.prompt_absent_share
             )
             validator.select_version(version, has_more_rows or self._overfitting.l1_factor > 1)
+        is_late = schedule.get_phase() is Phase.DESCENT and schedule.round_index >= RAMP_STEP_COUNT
+        if is_late and validator.state.selection.version != version:
+            factor = self._uncovered_factor * UNCOVERED_GROWTH_FACTOR
+            self._uncovered_factor = min(factor, MAX_UNCOVERED_FACTOR)
 
     def _combine_class_gradients(self, problem: RoundProblem, gradients: FloatArray) -> FloatArray:
         """Return the objective's gradient."""

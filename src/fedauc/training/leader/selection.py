@@ -16,6 +16,9 @@ from fedauc.algorithms.comparison import compute_shares_below
 from fedauc.algorithms.model import FloatArray
 
 TOLERATED_AUC_LOSS, SELECTED_STANDARD_ERRORS, REJECTED_STANDARD_ERRORS = 0.002, 1.5, 3.0
+# The AUC barely changes if a few legitimate rows move to the top, where a bank's alerts are.
+# Few of them define the threshold, so the later version gets a lower one.
+EARLIER_ALERT_RANK, LATER_ALERT_RANK, MIN_KEPT_RECALL_SHARE = 0.999, 0.998, 0.5
 
 
 def compute_ranks(fraud_scores: FloatArray, legitimate_scores: FloatArray) -> FloatArray:
@@ -43,6 +46,16 @@ def has_clear_loss(earlier: FloatArray, later: FloatArray) -> bool:
     return -gain > max(TOLERATED_AUC_LOSS, SELECTED_STANDARD_ERRORS * min(error, mirrored_error))
 
 
+def has_recall_loss(earlier: FloatArray, later: FloatArray) -> bool:
+    """Return whether `later` loses half of the recall, without a large gain of AUC in return."""
+    earlier_alerts = (earlier > EARLIER_ALERT_RANK).astype(np.float32)
+    later_alerts = (later > LATER_ALERT_RANK).astype(np.float32)
+    gain, error = estimate_gain(earlier_alerts, later_alerts)
+    is_halved = later_alerts.mean() < MIN_KEPT_RECALL_SHARE * earlier_alerts.mean()
+    is_significant = -gain > REJECTED_STANDARD_ERRORS * error
+    return bool(is_halved and is_significant and not should_reject(later, earlier))
+
+
 class Selection(msgspec.Struct):
     version: int
     best_ranks: bytes  # float32, of the version with the highest AUC.
@@ -53,7 +66,8 @@ class Selection(msgspec.Struct):
         With `prefers_newest`, it does so unless its loss would reject a step.
         """
         best_ranks = np.frombuffer(self.best_ranks, np.float32)
-        if (should_reject if prefers_newest else has_clear_loss)(best_ranks, ranks):
+        has_auc_loss = should_reject if prefers_newest else has_clear_loss
+        if has_auc_loss(best_ranks, ranks) or has_recall_loss(best_ranks, ranks):
             return False
         if ranks.mean() >= best_ranks.mean():
             self.best_ranks = ranks.tobytes()
