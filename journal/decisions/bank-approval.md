@@ -32,3 +32,16 @@ The leader decides, so no client can skip the check by accident, and a concurren
 job's paired comparison if that was with the promoted version. Otherwise only the recorded figures exist, perhaps of different
 tables, so the limit is the wide one for a loss within sampling error. It refused in four of the project's own tests that promoted
 a short job's last version: their AUCs were 0.016 to 0.067 lower.
+
+## Times
+CPU-seconds of single runs on a loaded machine, each with about 0.45 s of imports.
+
+| Command | Small | Large |
+|---|---|---|
+| `review` | 1.2 for 20,000 new rows | 22.5 for 1.1 million rows of `card_window`, under two networks |
+| `approve`, `rollback` | 0.7 | 0.7 for a file of 437 kB |
+| `drift` | 1.2 for 100,000 rows | 8.4 for 8.9 million rows in 30 files; 4.2 for 1.1 million in one |
+| `promote` | 0.4 | |
+| `status` | 0.5 with 9 members | 0.6 with 10,000 more enrolled |
+| `members` | 0.5 | 0.7. It took 4.7 while `rich` laid out every table |
+| `job report --output` | 0.5 for 25 versions | 0.5 for 500 versions, which give 228 kB |

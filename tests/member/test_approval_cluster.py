@@ -57,6 +57,10 @@ def test_bank_decides_which_promoted_version_it_serves(tmp_path, monkeypatch):
             expected = compare_models(*models, new_path).auc_difference.value
             assert review["comparison"]["auc_difference"]["value"] == pytest.approx(expected)
             assert f"AUC by {expected:+.4f}" in cluster.run_command("review", directory).stdout
+            table = pq.read_table(new_path)
+            pq.write_table(table.filter(table["label"].to_numpy() == 0), tmp_path / "late.parquet")
+            unlabelled = review_candidate(directory, tmp_path / "late.parquet")
+            assert [(x.version, x.auc) for x in unlabelled.evaluations] == [(6, None), (1, None)]
             with pytest.raises(FedaucError, match="absent"):
                 review_candidate(directory, tmp_path / "absent.csv")
 

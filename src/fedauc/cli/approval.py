@@ -30,45 +30,44 @@ def show_review(
     from fedauc.member.approval import review_candidate
 
     logging.basicConfig(format="warning: %(message)s")
-    review = review_candidate(directory, data, model_name=model)
+    review = review_candidate(directory, data, model_name=model, may_fork=True)
     if is_json_output:
         print_json(review)
         return
     print(f"in use: {review.model_id or 'no model'}\ncandidate: {review.candidate_id}\n")
+    if review.evaluations:
+        _print_results(review.evaluations)
+    else:
+        print(escape_text(f"No comparison: {review.note}"))
     if comparison := review.comparison:
-        _print_results({"in use": comparison.first, "candidate": comparison.second})
         change = comparison.auc_difference
         print(
             f"\nThe candidate changes the AUC by {change.value:+.4f} (95% interval "
             f"{change.low:+.4f} to {change.high:+.4f}). {VERDICTS[comparison.better_model]}"
         )
-    elif review.evaluation:
-        _print_results({"candidate": review.evaluation})
-    else:
-        print(escape_text(f"No comparison: {review.note}"))
     arguments = [str(directory), review.candidate_id, *(["--model", model] if model else [])]
     command = f"To use the candidate: fedauc approve {escape_text(shlex.join(arguments))}"
     print("\nThe candidate is in use." if review.is_approved else f"\n{command}")
 
 
-def _print_results(results: "dict[str, Evaluation]") -> None:
+def _print_results(results: "list[Evaluation]") -> None:
     from fedauc.algorithms.thresholds import COMPARED_RATES
 
-    counts = results["candidate"].fraud_row_count, results["candidate"].legitimate_row_count
+    counts = results[-1].fraud_row_count, results[-1].legitimate_row_count
     print("New rows: {:,} fraud and {:,} legitimate".format(*counts))
     rows: list[list[object]] = [
-        ["AUC", *(f"{item.auc.value:.4f}" if item.auc else "-" for item in results.values())]
+        ["AUC", *(f"{item.auc.value:.4f}" if item.auc else "-" for item in results)]
     ]
     for rate in COMPARED_RATES:
         outcomes = [
             next((x for x in item.thresholds if x.stated_false_positive_rate == rate), None)
-            for item in results.values()
+            for item in results
         ]
         for name, style in ("recall", ".3f"), ("false_positive_rate", ".3%"):
             values = (getattr(outcome, name, None) for outcome in outcomes)
             cells = ("-" if value is None else format(value, style) for value in values)
             rows.append([f"{name.replace('_', ' ')} at the threshold for {100 * rate:g}%", *cells])
-    print_table(["", *results], rows)
+    print_table(["", *["in use", "candidate"][-len(results) :]], rows)
 
 
 def approve_model(

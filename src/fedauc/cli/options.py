@@ -2,6 +2,7 @@
 
 import sys
 from datetime import UTC, datetime
+from itertools import zip_longest
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -11,6 +12,8 @@ from fedauc.errors import describe_error, escape_text
 
 if TYPE_CHECKING:
     from fedauc.client.operator.cluster import Cluster
+
+MAX_FOLDED_ROW_COUNT = 1000  # `rich` takes 0.4 ms to fit each row to a terminal.
 
 OperatorDirectory = Annotated[
     Path,
@@ -55,13 +58,18 @@ def print_error(error: Exception) -> None:
 
 
 def print_table(column_names: list[str], rows: list[list[object]]) -> None:
+    from rich.cells import cell_len, set_cell_size
     from rich.console import Console
     from rich.table import Column, Table
     from rich.text import Text
 
-    headers = (Column(Text(escape_text(name)), overflow="fold") for name in column_names)
+    lines = [[escape_text(str(cell)) for cell in row] for row in (column_names, *rows)]
+    if not sys.stdout.isatty() or len(rows) > MAX_FOLDED_ROW_COUNT:  # Each row is one line.
+        widths = [max(map(cell_len, column)) for column in zip_longest(*lines, fillvalue="")]
+        print("\n".join("  ".join(map(set_cell_size, line, widths)).rstrip() for line in lines))
+        return
+    headers = (Column(Text(name), overflow="fold") for name in lines[0])
     table = Table(*headers, box=None, pad_edge=False)
-    for row in rows:
-        table.add_row(*(Text(escape_text(str(cell))) for cell in row))
-    # A file or a pipe has no width, so each row stays on one line.
-    Console(width=None if sys.stdout.isatty() else sys.maxsize).print(table)
+    for line in lines[1:]:
+        table.add_row(*map(Text, line))
+    Console().print(table)

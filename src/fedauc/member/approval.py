@@ -12,7 +12,7 @@ import hashlib
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -39,10 +39,9 @@ class Review(msgspec.Struct):
     candidate_id: str
     model_id: str | None  # Of the model in use, if there is a readable one.
     is_approved: bool  # Whether the candidate is the model in use.
-    # On rows that trained neither model. `comparison.first` is the model in use.
-    comparison: Comparison | None = None
-    evaluation: Evaluation | None = None  # Of the candidate, if no other model is in use.
-    note: str = ""  # Why there is neither.
+    evaluations: list[Evaluation] = []  # On new rows: of any other model in use, and the candidate.
+    comparison: Comparison | None = None  # Of those two, if the new rows have both classes.
+    note: str = ""  # Why there is no evaluation.
 
 
 class _LoadedFile(NamedTuple):
@@ -55,7 +54,11 @@ class _LoadedFile(NamedTuple):
 
 
 def review_candidate(
-    directory: str | Path, data: str | Path | None = None, *, model_name: str | None = None
+    directory: str | Path,
+    data: str | Path | None = None,
+    *,
+    model_name: str | None = None,
+    may_fork: bool = False,
 ) -> Review:
     """`data` replaces that of member.toml. Files and rows that trained a model are left out."""
     config = _load_config(directory, model_name)
@@ -71,16 +74,16 @@ def review_candidate(
         dataset.files = [file for file in dataset.files if file.compute_checksum() not in checksums]
         if not dataset.files:
             raise DataError("earlier jobs have used every file; wait for a new one")
-        if len(models) == 1:
-            review.evaluation = evaluate_model(candidate.model, dataset, modules, notes=notes)
+        options: dict[str, Any] = {"label": models[-1].label, "notes": notes, "may_fork": may_fork}
+        if len(models) == 2:
+            with suppress(DataError):  # Such as for rows of one class. Others recur below.
+                result = compare_models(models[0], models[1], dataset, modules, **options)
+                # Without `all_rows`, the result itself has all rows, also the trained ones.
+                review.comparison = result if result.all_rows else None
+        if comparison := review.comparison:
+            review.evaluations = [comparison.first, comparison.second]
         else:
-            first, second = models
-            result = compare_models(
-                first, second, dataset, modules, label=second.label, notes=notes
-            )
-            if not result.all_rows:  # The result has trained rows, so it is optimistic.
-                raise DataError(f"no rows are known to be new, because {result.first.note}")
-            review.comparison = result
+            review.evaluations = [evaluate_model(x, dataset, modules, **options) for x in models]
     except DataError as error:
         if data:
             raise
