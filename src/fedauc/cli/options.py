@@ -63,7 +63,9 @@ def print_table(column_names: list[str], rows: list[list[object]]) -> None:
     from rich.table import Column, Table
     from rich.text import Text
 
-    lines = [[escape_text(str(cell)) for cell in row] for row in (column_names, *rows)]
+    lines = [
+        [escape_text(str(cell)) for cell in row] for row in [list[object](column_names), *rows]
+    ]
     if not sys.stdout.isatty() or len(rows) > MAX_FOLDED_ROW_COUNT:  # Each row is one line.
         widths = [max(map(cell_len, column)) for column in zip_longest(*lines, fillvalue="")]
         print("\n".join("  ".join(map(set_cell_size, line, widths)).rstrip() for line in lines))
