@@ -28,8 +28,9 @@ def create_timer(
     is_waiting_round=False,
     is_slow=False,
     first_ceilings=(50, 200),
+    other_ceilings=(50, 200),
 ):
-    quorum = Quorum(JobSpec(), [first_ceilings, *[(50, 200)] * len(OTHERS)], {}, {})
+    quorum = Quorum(JobSpec(), [first_ceilings, *[other_ceilings] * len(OTHERS)], {}, {})
     quorum.set_members(list(range(MEMBER_COUNT)))
     timer = RoundTimer(JobSpec(), quorum, LinkObserver(lambda: is_slow), job_start_time=0, now=now)
     timer.open_round(is_waiting_round, now)

@@ -54,7 +54,9 @@ def measure_row_term(cases, kind_name, class_index, row_index):
     member = kind.create_member(
         MemberData(cases.plan, MemberRows(*class_rows, sizes), 1, [scored_rows])
     )
-    update = member.compute_update(request, envelope.increments, np.random.default_rng(row_index))
+    update = member.compute_update(
+        request, envelope.increments, np.random.default_rng(row_index), 1
+    )
     vector = update.gradients[class_index]
     return np.linalg.norm(vector.view(np.int32) if kind_name == "evaluation" else vector)
 

@@ -77,10 +77,10 @@ class RecordedMember(Member):
         model_name = self.config.model_name
         self._writer.write_event(kind, member=self._member_name, model=model_name, **fields)
 
-    def create_trainer(self, assignment: messages.Assignment, rows):
+    def create_trainer(self, assignment: messages.Assignment, checked):
         specs = self.settings.assign_attacks() if "attacked" in assignment.job_name else {}
         if self._member_name not in specs:
-            return super().create_trainer(assignment, rows)
+            return super().create_trainer(assignment, checked)
         coalition = coalitions.setdefault(
             assignment.job_id,
             Coalition(
@@ -91,7 +91,7 @@ class RecordedMember(Member):
         )
         spec = decompress_spec(assignment.compressed_spec)
         return coalition.create_trainer(
-            self._member_name, assignment.plan, spec, assignment.label, rows, 1
+            self._member_name, assignment.plan, spec, assignment.label, checked.encode_all_rows(), 1
         )
 
     def send_message(self, replica_id: int, message: messages.MemberMessage) -> None:

@@ -8,6 +8,7 @@ import shlex
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -21,6 +22,7 @@ from fedauc.data.features.spec import FeatureSpec, normalize_column_name
 from fedauc.data.partitions.sample_plan import SamplePlan
 from fedauc.data.partitions.samples import (
     ColumnRequest,
+    JobSample,
     RowCounts,
     create_request,
     encode_sample,
@@ -59,6 +61,7 @@ from fedauc.training.contract.payload import MAX_BATCH_ROWS
 
 # `min_class_rows` counts distinct rows, so the sample has this multiple of it, to allow for copies.
 MIN_SAMPLE_FACTOR = 16
+MIN_GROWTH_FACTOR = 4  # A smaller sample than this many first ones' classes is encoded at once.
 CONSENT_RESERVE_BYTES = 256 << 10
 
 
@@ -80,6 +83,7 @@ class CheckedRows(NamedTuple):
     file_revisions: dict[str, Revision]
     trained_rows: TrainedRows
     filter_matches: FilterMatches | None
+    encode_full_sample: Callable[[], MemberRows] | None  # None unless `rows` are a first sample.
 
     @property
     def faults(self) -> list[DataFinding]:
@@ -96,6 +100,9 @@ class CheckedRows(NamedTuple):
         return (
             checksums[0] if len(checksums) == 1 else xxh3_128_hexdigest("".join(checksums).encode())
         )
+
+    def encode_all_rows(self) -> MemberRows:
+        return self.encode_full_sample() if self.encode_full_sample else self.rows
 
     def create_fault_error(self) -> DataFaultError:
         first, *others = self.faults
@@ -177,10 +184,12 @@ class DataLoader:
         attempt_id: str = "",
         row_ceilings: RowCounts | None = None,
         label_delay_days: Sequence[float] = (),
+        allows_first_sample: bool = False,
     ) -> CheckedRows:
         """Changes only the cache, so a job that never starts leaves no trace."""
         min_limit = MIN_SAMPLE_FACTOR * min(self._config.min_class_rows, MAX_BATCH_ROWS)
         row_limits = max(row_limits[0], min_limit), max(row_limits[1], min_limit)
+        first_limit = max(MAX_BATCH_ROWS, min_limit) if allows_first_sample else max(row_limits)
         consent = self._load_consent()
         request = replace(create_request(label, spec), csv=self._config.csv)
         request = consent.check_request(request, spec.optional_columns)
@@ -200,8 +209,8 @@ class DataLoader:
             self._cache.clear_errors()
             self._cache.update_entries(files.files, request, row_limits)
             try:
-                rows, counts, result = self._select_rows(
-                    files, check_entries, spec, row_limits, seed
+                rows, counts, result, encode_full_sample = self._select_rows(
+                    files, check_entries, spec, row_limits, first_limit, seed
                 )
                 partitions = [entry.partition for entry in self._cache.list_job_entries()]
             finally:
@@ -215,7 +224,8 @@ class DataLoader:
         if errors and not result.job.row_count:
             raise errors[0]
         findings = result.findings + self._list_source_findings(history, files, errors)
-        matches = _count_filter_matches(rows, counts[0], row_limits[0], spec)
+        fraud_limit = min(row_limits[0], first_limit) if encode_full_sample else row_limits[0]
+        matches = _count_filter_matches(rows, counts[0], fraud_limit, spec)
         findings += _list_sharing_findings(matches, counts[0], spec) if matches else []
         findings.sort(key=lambda item: (not item.message.is_fault, item.message.is_steady))
         job = replace(result.job, skipped_file_count=len(files.skipped_paths))
@@ -228,7 +238,7 @@ class DataLoader:
             *(rows, counts, job, findings, columns, consent.pin_job(label, spec)),
             *(history, result.has_new_data, consent, revisions),
             describe_trained_rows(partitions, spec),
-            matches,
+            *(matches, encode_full_sample),
         )
 
     @contextmanager
@@ -325,8 +335,9 @@ class DataLoader:
         check_entries: Callable[[list[CacheEntry]], CheckResult],
         spec: FeatureSpec,
         row_limits: RowCounts,
+        first_limit: int,
         seed: int,
-    ) -> tuple[MemberRows, RowCounts, CheckResult]:
+    ) -> tuple[MemberRows, RowCounts, CheckResult, Callable[[], MemberRows] | None]:
         """Adds the partitions that lack a column or have an invalid cell to the cache's errors."""
         cache = self._cache
         required_columns = [name for name in spec.column_names if name not in spec.optional_columns]
@@ -345,9 +356,12 @@ class DataLoader:
                 if not (short_files := cache.remove_short_entries(sample)):
                     # NumPy cannot reuse the pages that Arrow keeps after reading the files.
                     pa.default_memory_pool().release_unused()
-                    rows = encode_sample(weigh_sample(sample, result.days), spec, seed)
-                    pa.default_memory_pool().release_unused()
-                    return rows, sample.row_counts, result
+                    full = weigh_sample(sample, result.days)
+                    encode_full = partial(_encode_rows, full, spec, seed)
+                    if sum(map(len, full.rows)) <= MIN_GROWTH_FACTOR * first_limit:
+                        return encode_full(), sample.row_counts, result, None
+                    rows = _encode_rows(full.take_first_rows(first_limit), spec, seed)
+                    return rows, sample.row_counts, result, encode_full
                 plan = SamplePlan(row_limits, sample.row_counts, extension_count=extension_count)
                 del result, sample  # They hold the short samples.
                 cache.extend_samples(short_files, plan)
@@ -386,6 +400,12 @@ class DataLoader:
     def _load_consent(self) -> Consent:
         unsaved = self._unsaved_consent  # `save_state` clears it only after writing the file.
         return load_consent(self._config.state_directory).fill_pins(unsaved)
+
+
+def _encode_rows(sample: JobSample, spec: FeatureSpec, seed: int) -> MemberRows:
+    rows = encode_sample(sample, spec, seed)
+    pa.default_memory_pool().release_unused()
+    return rows
 
 
 def _count_filter_matches(

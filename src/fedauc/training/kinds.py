@@ -30,7 +30,12 @@ _Received = TypeVar("_Received", bound=Request, contravariant=True)
 
 class MemberRole(Protocol[_Received]):
     def compute_update(
-        self, request: _Received, increments: list[memoryview], generator: np.random.Generator, /
+        self,
+        request: _Received,
+        increments: list[memoryview],
+        generator: np.random.Generator,
+        row_share: float,
+        /,
     ) -> LocalUpdate:
         """Return each class's vector, within `request.row_sensitivities`. `generator` is secret."""
 

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from fedauc.training.contract.boosting_broadcast import decode_boosting_broadcast
 from fedauc.training.contract.increments import Increment, join_broadcast
 from fedauc.training.local import create_local_trainer
 from fedauc.trees.ensemble import decode_ensemble, encode_ensemble
@@ -65,3 +66,26 @@ def test_update_equals_that_of_a_new_trainer(boosting_task, seed):
                 check_update(models[index - 1], models[index - 1].increments)
         if random.random() < 0.7:
             check_update(model, model.increments)
+
+
+@pytest.mark.parametrize("row_share", [0.05, 0.4, 0.7, 1])
+def test_share_of_the_rows_gives_the_update_of_a_shorter_sample(
+    boosting_task, monkeypatch, row_share
+):
+    plan, rows, models = boosting_task
+    broadcast = msgspec.structs.replace(
+        decode_boosting_broadcast(models[-1].broadcast), sum_noise=None
+    )
+    arguments = join_broadcast(msgspec.msgpack.encode(broadcast), models[-1].increments), 0
+    part_size = len(rows.negative) // 7
+    sizes = np.arange(1, 9) * part_size
+    size = next(
+        n for n in sizes if sum(len(x[:n]) for x in rows[:2]) >= row_share * sum(map(len, rows[:2]))
+    )
+    short_rows = rows._replace(positive=rows.positive[:size], negative=rows.negative[:size])
+    expected = create_local_trainer(plan, short_rows, noise_seed=0).compute_update(*arguments)
+    monkeypatch.setattr("fedauc.training.member.boosting.PART_ROW_COUNT", part_size)
+    actual = create_local_trainer(plan, rows, noise_seed=0).compute_update(*arguments, row_share)
+    assert actual.row_counts == rows.row_counts
+    # A row with a low coefficient is sampled, so only the sums agree closely.
+    assert actual.gradients.sum(axis=1) == pytest.approx(expected.gradients.sum(axis=1), rel=0.2)

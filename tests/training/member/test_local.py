@@ -113,3 +113,10 @@ def test_copies_of_a_row_count_once_towards_min_class_rows(distinct_count, expec
     trainer = create_local_trainer(job.engine.create_member_plan(job.plan, 0), doubled_rows, 8)
     update = trainer.compute_update(job.snapshots[0].broadcast, 0)
     assert update.row_counts == expected_counts
+
+
+@pytest.mark.parametrize(("sum_noise", "expected_size"), [(0, 4096), (1, 12_000)])
+def test_slow_member_shortens_only_batches_whose_weight_stays(sum_noise, expected_size):
+    job = Job(create_consortium([(12_000, 12_000)]), TrainingSettings(sum_noise=sum_noise))
+    update = job.members[0].compute_update(job.snapshots[0].broadcast, 0, row_share=0.25)
+    assert (update.batch_sizes, update.row_counts) == ((expected_size,) * 2, (12_000, 12_000))

@@ -217,6 +217,11 @@ class JobSample(NamedTuple):
     short_partitions: list[Partition]
     fraud_weights: NDArray[np.float32] | None = None  # Of `rows[0]`.
 
+    def take_first_rows(self, row_limit: int) -> "JobSample":
+        """Return a uniform sample of up to `row_limit` rows of each class."""
+        weights = None if self.fraud_weights is None else self.fraud_weights[:row_limit]
+        return self._replace(rows=[rows[:row_limit] for rows in self.rows], fraud_weights=weights)
+
 
 def create_request(
     label: str, spec: FeatureSpec, withheld_columns: Collection[str] = ()

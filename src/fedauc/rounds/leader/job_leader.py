@@ -23,7 +23,7 @@ from fedauc.rounds.leader.job_driver import JobDriver
 from fedauc.rounds.leader.masked_sum import MaskedSum
 from fedauc.rounds.leader.sum_round import EpochContext, SumRequest, SumRound
 from fedauc.rounds.messages.role_messages import RoleResult
-from fedauc.rounds.messages.worker_messages import OpenRound, Propose, RoundMessage, SetHelperKey
+from fedauc.rounds.messages.worker_messages import OpenRound, RoundMessage, SetHelperKey
 from fedauc.rounds.state.records import (
     Record,
     VersionCommitted,
@@ -138,8 +138,7 @@ class JobLeader:
             snapshot.increments[-1:],
             len(state.jobs),
         )
-        deferred_members = self.participation.list_deferred_members()
-        self._context.environment.broadcast_message(Propose(iterate, deferred_members))
+        self._context.environment.broadcast_message(self.participation.create_proposal(iterate))
 
     def _run_round(self) -> Steps[Record | None]:
         context, timer = self._context, self._round.timer

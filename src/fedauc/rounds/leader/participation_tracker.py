@@ -7,10 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.masking.plan import Integers
-from fedauc.protocol.member_messages import Decline
+from fedauc.protocol.member_messages import Decline, RoundModel
 from fedauc.protocol.operator_messages import Job, JobStatus
 from fedauc.rounds.messages.environment import Environment
-from fedauc.rounds.messages.worker_messages import SendDeferredModels
+from fedauc.rounds.messages.worker_messages import Propose, SendDeferredModels
 from fedauc.rounds.policy.quorum import MAX_NAMED_MEMBERS, Quorum, join_names
 from fedauc.rounds.policy.timing import EpochWaits, RoundTimer
 from fedauc.rounds.state.model_state import ModelState
@@ -58,14 +58,16 @@ class ParticipationTracker:
         """Continue the waits of the job's earlier epochs, once the round is open."""
         if waits:
             self._timer.newest_quorum_seconds = waits.quorum_seconds
+            self._timer.credits.spent_seconds = waits.spent_seconds
         if waits and waits.round_key == self._round_key:
             self._timer.restore_wait_times(waits.wait_times)
         for name, member_index in self._job.members.items():
             self._timer.record_disconnection(member_index, get_disconnect_time(name))
 
     def get_waits(self) -> EpochWaits:
-        wait_times = self._timer.list_wait_times(~self._has_reported)
-        return EpochWaits(self._timer.newest_quorum_seconds, self._round_key, wait_times)
+        timer = self._timer
+        waits = timer.list_wait_times(~self._has_reported), timer.credits.spent_seconds
+        return EpochWaits(timer.newest_quorum_seconds, self._round_key, *waits)
 
     def update_members(self) -> None:
         active_members, members = self._state.list_active_members(), self._job.members
@@ -150,6 +152,9 @@ class ParticipationTracker:
     def list_deferred_members(self) -> set[int]:
         """Return the slow members that must not receive the newest model."""
         return set(np.flatnonzero(self._timer.is_deferred).tolist())
+
+    def create_proposal(self, iterate: RoundModel) -> Propose:
+        return Propose(iterate, self.list_deferred_members(), self._timer.get_round_seconds())
 
     def list_refusals(self) -> list[Finding]:
         return [

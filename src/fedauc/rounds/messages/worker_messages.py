@@ -89,6 +89,7 @@ class Propose(Message, frozen=True):
 
     iterate: RoundModel
     deferred_members: set[int]
+    round_seconds: tuple[float, float]
 
 
 class SendDeferredModels(Message, frozen=True):

@@ -105,6 +105,10 @@ class Quorum:
         excess_shares = self._get_shares().max(axis=0) - 1 / self.member_count
         return np.where(excess_shares > ROUNDING_TOLERANCE, excess_shares, 0)
 
+    def describe_sizes(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return each member's larger class share, and its weight in both classes."""
+        return self._get_shares().max(axis=0), self._get_weights().sum(axis=1)
+
     def _get_shares(self) -> NDArray[np.float64]:
         if self._shares is None:
             weights = self._get_weights()

@@ -13,6 +13,7 @@ An update counts only in the round of its base version, and the trainer selects 
   `connect_timeout_seconds` to return after its disconnection or an election, but never more
   time than it could gain by reconnecting. A handshake is anonymous until it ends, so each one
   restarts that timeout for all members that have just disconnected.
+- Either kind also waits for a large member that restarts or is late, while it has credit.
 - A new epoch opens a round again. A member that alone kept it open has two timeouts in all epochs.
 
 A member is *slow* if its last two answers took longer than a prompt round allows, or its only
@@ -33,6 +34,7 @@ from numpy.typing import NDArray
 
 from fedauc.protocol.job import JobSpec
 from fedauc.rounds.messages.environment import LinkObserver
+from fedauc.rounds.policy.credits import WaitCredits
 from fedauc.rounds.policy.quorum import Quorum
 from fedauc.timeouts import TIMEOUTS
 
@@ -133,6 +135,7 @@ class EpochWaits:
     quorum_seconds: float  # Of the newest round that has had a quorum.
     round_key: tuple[int, int]  # The open round's base version, and the index of its repetition.
     wait_times: Seconds  # See `RoundProgress.earlier_wait_times`.
+    spent_seconds: Seconds  # Of each member's credit.
 
 
 def compute_straggler_deadline(timeouts: RoundTimeouts, progress: RoundProgress) -> float:
@@ -208,6 +211,7 @@ class RoundTimer:
         self.omits_terms = np.zeros(member_count, np.bool_)  # In the newest announced round.
         self._timeouts, self._quorum = create_timeouts(spec, job_start_time), quorum
         self._link, self._times = link, MemberTimes(member_count)
+        self.credits = WaitCredits(spec, quorum)
         self._has_connected = np.zeros(member_count, np.bool_)
         self._progress, self._proposal_time = RoundProgress(now, False), math.inf
         self.newest_quorum_seconds = 0.0  # Of the newest round that has had a quorum.
@@ -224,15 +228,22 @@ class RoundTimer:
             self._prompt_seconds = deadline - progress.open_time
         delays, is_computing = times.usual_delays.copy(), times.states == MemberState.COMPUTING
         delays[is_computing] = times.predict_usual_delays(is_computing, now)
-        is_slow = delays > self._prompt_seconds + self._compute_allowances()
+        allowances = self._compute_allowances() + self.credits.compute_sustained_seconds()
+        is_slow = delays > self._prompt_seconds + allowances
         is_outdated = ~is_computing & (now > times.model_times + REMEASUREMENT_FACTOR * delays)
         self.is_deferred = is_slow & ~is_outdated & is_connected & (not is_waiting_round)
+
+    def get_round_seconds(self) -> tuple[float, float]:
+        """Return `Proposal.round_seconds`. Members compute from the proposal on."""
+        seconds = self._progress.proposal_seconds + self._prompt_seconds
+        return seconds, self._timeouts.slow_member_seconds
 
     def open_round(self, is_waiting_round: bool, now: float) -> None:
         # A commit that an outage delayed must not lengthen the next round by as much.
         seconds = min(max(now - self._proposal_time, 0), self._timeouts.slow_member_seconds)
         self._progress, self._delays = RoundProgress(now, is_waiting_round, seconds), []
         self._has_answered[:] = False
+        self.credits.open_round()
         self._send_models(~self.is_deferred, now)
 
     def record_closed_attempt(self, member_indexes: list[int], attempt_time: float) -> None:
@@ -300,9 +311,11 @@ class RoundTimer:
             and self._quorum.compute_share(is_straggler) <= TAIL_SHARE
         ):
             progress.tail_seconds = now - progress.open_time
-        return compute_round_deadline(
+        deadline = compute_round_deadline(
             self._timeouts, progress, times, is_awaited, is_straggler, is_connected, allowances
         )
+        is_expected = is_awaited & self._has_connected & ~self.is_deferred
+        return self.credits.extend_deadline(deadline, is_expected, times.model_times, now)
 
     def _compute_allowances(self) -> Seconds:
         return self._timeouts.slow_member_seconds * self._quorum.compute_excess_shares()

@@ -146,7 +146,8 @@ class Subscriptions:
 
     def propose_iterate(self, message: Propose) -> None:
         if self._helper_key:
-            self._proposal = Proposal(message.iterate, self._helper_key.public_key)
+            key = self._helper_key.public_key
+            self._proposal = Proposal(message.iterate, key, message.round_seconds)
             self._deferred_members = message.deferred_members
             for link in list(self.links.values()):
                 self._send_proposal(link)

@@ -16,9 +16,9 @@ from typing import Any
 
 import msgspec
 
-from fedauc.data.encoding.rows import MemberRows
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError
+from fedauc.member.data_loader import CheckedRows
 from fedauc.member.member import Member
 from fedauc.protocol.compressed_spec import decompress_spec
 from fedauc.protocol.member_messages import (
@@ -147,15 +147,15 @@ class SimulatedMember(Member):
         self._is_answer_scheduled = False
         self._previous_update: Update | None = None
 
-    def create_trainer(self, assignment: Assignment, rows: MemberRows) -> LocalTrainer:
+    def create_trainer(self, assignment: Assignment, checked: CheckedRows) -> LocalTrainer:
         if self._behavior.hostile_group is None:
-            return super().create_trainer(assignment, rows)
+            return super().create_trainer(assignment, checked)
         return self._context.coalition.create_trainer(
             self.name,
             assignment.plan,
             decompress_spec(assignment.compressed_spec),
             assignment.label,
-            rows,
+            checked.encode_all_rows(),
             self.config.min_class_rows,
         )
 

@@ -85,6 +85,7 @@ class MemberPlan(msgspec.Struct, frozen=True):
     row_ceilings: tuple[int, int] | None = None
     # Set in an evaluation: the last job in which the member may have trained the version, or 0.
     trained_job_id: int | None = None
+    excess_share: float = 0.0  # By which its larger share of the ceilings exceeds an equal share.
     rotation_key: bytes | None = None  # Decrypts this member's bit of `Rotation.exempt_bits`.
 
     @property

@@ -36,7 +36,11 @@ class RowCounter:
         self._newest: tuple[Layout, CountUpdate] | None = None
 
     def compute_update(
-        self, task: EvaluationTask, increments: list[memoryview], generator: np.random.Generator
+        self,
+        task: EvaluationTask,
+        increments: list[memoryview],
+        generator: np.random.Generator,
+        row_share: float,
     ) -> CountUpdate:
         if self._newest is None or self._newest[0] != task.layout:
             data = self._data

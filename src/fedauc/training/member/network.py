@@ -11,6 +11,7 @@ from fedauc.algorithms.model import FloatArray, Model
 from fedauc.algorithms.noise import LossBatch
 from fedauc.algorithms.objectives import has_tail_loss
 from fedauc.algorithms.scores import interpolate_table, quantize_scores
+from fedauc.masking.required_noise import MAX_COUNTED_ROWS
 from fedauc.training.contract.broadcast import Broadcast
 from fedauc.training.contract.fraud_weights import draw_priorities, request_weight_ratio
 from fedauc.training.contract.imputation import impute_rows
@@ -44,7 +45,11 @@ class NetworkMember:
         self._weight_ratio = request_weight_ratio(self._fraud_weights)
 
     def compute_update(
-        self, broadcast: Broadcast, increments: list[memoryview], generator: np.random.Generator
+        self,
+        broadcast: Broadcast,
+        increments: list[memoryview],
+        generator: np.random.Generator,
+        row_share: float,
     ) -> LocalUpdate:
         model = broadcast.restrict_model(self._model)
         batches, batch_sizes = [], [0, 0]
@@ -52,7 +57,7 @@ class NetworkMember:
         for class_index, factor in enumerate(factors):
             if factor and self._row_counts[class_index]:
                 batch, size = self._select_class_batch(
-                    model, broadcast, class_index, factor, generator
+                    model, broadcast, class_index, factor, generator, row_share
                 )
                 batches.append(batch)
                 batch_sizes[class_index] = size
@@ -81,6 +86,7 @@ class NetworkMember:
         class_index: int,
         weight_factor: int,
         generator: np.random.Generator,
+        row_share: float,
     ) -> tuple[ClassBatch, int]:
         """Also return the size to declare, which excludes the hard negatives."""
         row_count, rows = self._row_counts[class_index], self._class_rows[class_index]
@@ -97,10 +103,14 @@ class NetworkMember:
         priorities = None
         if class_index == 0 and self._fraud_weights is not None:
             priorities = draw_priorities(self._fraud_weights, generator)
+        size = math.ceil(rate * row_count)
+        # A clipped class would lose weight, and under `MAX_COUNTED_ROWS` a sum could need noise.
+        if row_share < 1 and not is_clipped:
+            size = min(size, max(math.ceil(row_share * min(size, max_size)), MAX_COUNTED_ROWS))
         # Known windows would help a fit to small sums.
         indexes = select_batch_indexes(
             rows,
-            math.ceil(rate * row_count),
+            size,
             self._min_class_rows,
             broadcast.round_index // weight_factor,
             generator if is_clipped else None,
