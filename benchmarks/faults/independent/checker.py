@@ -47,6 +47,11 @@ def check_campaign(directory: Path) -> int:
         for job in history.jobs.values()
         if "plan" in job and not job["evaluation"]
     )
+    counts["jobs that keep their parent's network"] = sum(
+        job["snapshot"]["increment_count"] > 0
+        for job in history.jobs.values()
+        if "snapshot" in job and not job["evaluation"]
+    )
     for name, count in sorted(counts.items()):
         print(f"{count:>12,}  {name}")
     errors = Counter(re.sub(r"\d+", "N", item.detail) for item in events["error"] + events["exit"])

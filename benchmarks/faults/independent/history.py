@@ -84,8 +84,9 @@ class History:
                 self.jobs[record["job_id"]] = record
                 model = self.models[record["model"]]
                 self._promotion_counts.setdefault(record["job_id"], len(model.promotions))
-                if "snapshot" in record:
-                    self._set_base(record, len(model.versions), record["snapshot"], ())
+                if snapshot := record.get("snapshot"):  # A kept network is the first increment.
+                    increments = tuple(snapshot["increments"])
+                    self._set_base(record, len(model.versions), snapshot, increments)
             case "VersionCommitted":
                 self._add_version(record, digest)
             case "RoundRepeated":

@@ -126,9 +126,11 @@ class Operator:
             id_column="transaction_id",
             rounds=settings.network_round_count + settings.boosting_round_count,
             boosting_rounds=settings.boosting_round_count,
-            warm_start_version="latest" if day > 1 and not is_attacked and draw() < 0.5 else None,
+            warm_start_version="latest" if day > 1 and not is_attacked and draw() < 0.8 else None,
             seed=self._random.randrange(10**6),
         )
+        if spec.warm_start_version and draw() < 0.7:  # Only such a job keeps its parent's network.
+            spec = msgspec.structs.replace(spec, rounds=None, boosting_rounds=None)
         is_staged = draw() < 0.6
         is_outdated = is_staged and draw() < 0.5
         self._model.write_table(path, HOLDOUT_SOURCE, day + 1000 * is_outdated)
