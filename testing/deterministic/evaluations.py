@@ -1,5 +1,6 @@
 """Evaluations wait between training jobs, and each result is exactly its updates' sum."""
 
+import re
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -15,7 +16,7 @@ from fedauc.protocol.operator_messages import Job, SubmitEvaluation
 from fedauc.replication.contract.interface import EntryUnavailableError
 from fedauc.rounds.leader.evaluation_submission import create_evaluation_record
 from fedauc.rounds.policy.quorum import CLASS_NAMES
-from fedauc.rounds.state.records import EvaluationCommitted, decode_record
+from fedauc.rounds.state.records import EvaluationCommitted, SumAnnounced, decode_record
 from fedauc.training.contract.payload import LocalUpdate
 from fedauc.training.member.evaluation import count_rows
 from testing.count_sums import create_rows, get_counts
@@ -67,6 +68,36 @@ class EvaluationWorkload(SystemWorkload):
             counts["excluded from an evaluation"] += "excluded" in statuses
 
     def _is_expected_failure(self, job: Job) -> bool:
+        """Each cause is in docs/reference/known-issues.md, and gives no wrong result."""
+        causes = {
+            "one member's difference": self._is_one_members_difference(job),
+            "a lost sum": self._is_lost_sum(job),
+            "a false payload": self._is_caused_by_false_payload(job),
+        }
+        self._cluster.counts.update(f"refusal after {key}" for key in causes if causes[key])
+        return any(causes.values())
+
+    def _is_lost_sum(self, job: Job) -> bool:
+        """The repetition of an announced sum lacks exactly one of that sum's members."""
+        records = (decode_record(entry.data) for entry in self._cluster.checker.committed)
+        return any(
+            f"an unreported count of job {record.job_id} by only {row_count} {class_name} rows "
+            f"({name})," in job.reason
+            for record in records
+            if isinstance(record, SumAnnounced)
+            for name, row_counts in record.row_counts.items()
+            for class_name, row_count in zip(CLASS_NAMES, row_counts, strict=True)
+        )
+
+    def _is_caused_by_false_payload(self, job: Job) -> bool:
+        """The reason must name its sender, whose group loses a class in the compared sums."""
+        job_ids = {job.job_id, *map(int, re.findall(r" of job (\d+) by only ", job.reason))}
+        return bool(re.search("counts differ from|; excluded: ", job.reason)) and any(
+            member.name in job.reason and member.altered_job_ids & job_ids
+            for member in self._members
+        )
+
+    def _is_one_members_difference(self, job: Job) -> bool:
         """A result must be refused if only one member's rows differ from an earlier result's.
 
         That is expected if the earlier result lacks the member, or it lacks one job's task.

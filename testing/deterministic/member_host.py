@@ -100,6 +100,7 @@ class MemberHost:
         self.max_delay_seconds = scheduler.draw_duration(0.005, 0.08)
         self.misbehaviour_probability = scheduler.random.choice((0.0, 0.03, 0.2))
         self.may_damage_masks = False  # Only where the others are a quorum.
+        self.altered_job_ids: set[int] = set()  # The jobs in which it has sent a false payload.
         self.task_delay_seconds = 0.0  # Added to the next computation.
         self.connections: list[Connection] = []
         self.model_store = VirtualModelStore(scheduler, name, recorder)
@@ -216,6 +217,8 @@ class MemberHost:
         model = self.session.get_epoch_model()
         if self.session.leader_id == replica_id and model and model.version == update.base_version:
             self._counts[name] += 1
+            if name != "repeated update":
+                self.altered_job_ids.add(update.job_id)
             self._recorder.record_sent(self.name, replica_id, update, mask_key)
             self.routes.selected[replica_id].outbound.send(update)
 
