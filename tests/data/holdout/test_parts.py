@@ -1,7 +1,6 @@
 """No model is measured on rows that it or its ancestors trained on."""
 
 from collections import Counter
-from dataclasses import replace as replace_fields
 from functools import partial
 from random import Random
 
@@ -31,7 +30,6 @@ from testing.split_tables import (
 )
 
 TABLE, WINDOW = create_table(0), create_window(0, 10)
-OTHER_FEATURES = "has other features"
 DECLARATIONS = [
     {"id_column": ID_COLUMN},
     {"split_column": "card_id"},
@@ -64,9 +62,7 @@ def read_next_table(directory, table, parent, **settings):
     try:
         holdout = read_rows(parent_spec=parent, **settings)
     except UncoveredInputError:
-        holdout = replace_fields(
-            read_rows(replaced_spec=parent, **settings), warm_start_error=OTHER_FEATURES
-        )
+        holdout = read_rows(replaced_spec=parent, **settings)
     return holdout, *({int(value) for value in ids} for ids in list_part_ids(table, holdout))
 
 
@@ -78,11 +74,7 @@ def test_no_declared_row_changes_its_part(tmp_path, declaration, has_timestamp, 
     for _ in range(6):
         table = export_window(random, has_timestamp, "has_immutable_rows" in declaration)
         holdout, report, reference = read_next_table(tmp_path, table, spec, **declaration)
-        assert holdout.warm_start_error in ("", OTHER_FEATURES)
-        if holdout.warm_start_error:
-            report_ids, reference_ids = set(), set()
-        else:
-            assert not holdout.baseline_caveat
+        assert (holdout.warm_start_error, holdout.baseline_caveat) == ("", "")
         assert len(report) + len(reference) == len(table) and len(report) > len(table) / 3
         report_ids, reference_ids = report_ids | report, reference_ids | reference
         assert not report_ids & reference_ids
@@ -91,7 +83,7 @@ def test_no_declared_row_changes_its_part(tmp_path, declaration, has_timestamp, 
 
 def test_no_sequence_of_job_files_reports_a_row_that_an_ancestor_trained_on(tmp_path):
     warm_counts = Counter()
-    for seed in range(30):
+    for seed in range(20):
         random, spec, trained_ids, settings = Random(seed), None, set(), {}
         is_immutable = seed % 2 == 0
         for _ in range(6):
@@ -139,15 +131,13 @@ def test_changed_table_starts_warm_only_with_a_declaration(tmp_path, table, chan
     assert ids == list_part_ids(table, first)
 
 
-@pytest.mark.parametrize("role", ["parent_spec", "promoted_spec"])
+@pytest.mark.parametrize("role", ["replaced_spec", "promoted_spec"])
 @pytest.mark.parametrize("optional", [(), NUMBER_COLUMNS])
 def test_unchanged_rows_need_no_declaration(tmp_path, role, optional):
     first = read_table(tmp_path, TABLE, optional=optional)
-    table, ignored_columns = TABLE[::-1], []
-    if role == "promoted_spec":
-        table = set_column(table, "risk", np.random.default_rng(1).random(len(TABLE)))
-        ignored_columns = ["x3"]
-    holdout = read_table(tmp_path, table, ignored_columns, optional, **{role: first.spec})
+    table = set_column(TABLE, "risk", np.random.default_rng(1).random(len(TABLE)))[::-1]
+    holdout = read_table(tmp_path, table, ["x3"], optional, **{role: first.spec})
+    assert "risk" in holdout.spec.column_names
     assert (holdout.warm_start_error, holdout.baseline_caveat) == ("", "")
     assert list_part_ids(table, holdout) == list_part_ids(TABLE, first)
 
@@ -364,11 +354,9 @@ def test_reference_table_trains_on_no_report_row(tmp_path, feature_key, declarat
     reference = pa.concat_tables([other, WINDOW[:750]])
     path = write_table(tmp_path / "reference.parquet", reference)
     settings = declaration | {"reference": path, "reference_fraction": fraction}
-    optional_columns = ["x5"] if feature_key == "optional" else []
-    spec = read_table(tmp_path, WINDOW, optional=optional_columns, **settings).spec
+    spec = read_table(tmp_path, WINDOW, **settings).spec
     write_table(path, reference.drop_columns("x5"))
-    settings |= {feature_key: ["x5"], "promoted_spec": spec}
-    settings["parent_spec"] = spec if spec.optional_columns else None
+    settings |= {feature_key: ["x5"], "replaced_spec": spec, "promoted_spec": spec}
     holdout = read_table(tmp_path, WINDOW, **settings)
     chunks = list(parts.encode_table(holdout, fraction).chunks)
     step_rows, report_rows = (

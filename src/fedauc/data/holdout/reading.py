@@ -73,12 +73,12 @@ def read_holdout(
     With `parent_spec`, the result has its features, unless they raise `UncoveredInputError`.
     The report rows include none that trained the models of these specs or of `promoted_spec`.
     A job may inherit their weights only if the result has no `warm_start_error`.
-    `replaced_spec` is that of a parent that the job cannot use. Its identifiers stay ignored, and
-    the settings may still name its columns.
+    `replaced_spec` is that of a parent that the job cannot use. Its split and its ignored
+    identifiers stay, and the settings may still name its columns.
     """
     if id_column:
         feature_settings = _ignore_id_column(feature_settings, id_column, label)
-    inherited = spec or parent_spec
+    inherited = spec or parent_spec or replaced_spec
     if parent_spec:
         require_same_settings(parent_spec, feature_settings)
     settings = SplitSettings(
