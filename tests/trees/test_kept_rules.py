@@ -72,7 +72,7 @@ def test_rules_follow_new_counts_and_new_positions_of_listed_values(seed):
 
     actual = keep_rules(parent, old_edges, columns, level_edges)
     recounted = [(new if name in new_names else old)[name] for name in old_names]
-    expected = Ensemble(0.8, (*fixed_columns, *recounted), parent.nodes, parent.values)
+    expected = Ensemble(0.8, (*fixed_columns, *recounted), parent.nodes, 0.9 * parent.values)
     unlisted_codes = np.setdiff1d(old_codes, new_codes) if has_list else []
     codes = np.setdiff1d(np.arange(CODE_COUNT), unlisted_codes)
     np.testing.assert_allclose(compute_scores(actual, codes), compute_scores(expected, codes), 1e-5)
@@ -83,7 +83,7 @@ def test_only_the_rules_with_the_largest_values_are_kept(monkeypatch):
     columns = [AMOUNT, create_list_column([3, 4])]
     parent = draw_parent(np.random.default_rng(0), columns)
     kept = keep_rules(parent, {}, [AMOUNT, *columns], {})
-    assert sorted(abs(kept.values)) == sorted(abs(parent.values))[-100:]
+    assert sorted(abs(kept.values)) == sorted(np.float32(0.9) * abs(parent.values))[-100:]
 
 
 def test_counted_column_needs_its_edges():

@@ -3,8 +3,8 @@
 Invariant: a bin of an ordered column means the same in both jobs, because they share its edges.
 Each bin of any other column is translated to the parent's bin of its values.
 
-The parent has already shrunk its rules' values, by `BLEND_WEIGHT`. So a rule that no later round
-renews fades, until it is pruned. See journal/decisions/kept-rules.md.
+Each job shrinks the kept values, and its rounds renew those that its rows confirm. So any other
+rule fades, until it is pruned. See journal/decisions/kept-rules.md.
 """
 
 from collections.abc import Sequence
@@ -19,6 +19,7 @@ from fedauc.trees.nodes import Nodes, pack_masks, unpack_masks
 from fedauc.trees.state import GrowerState, LevelEdges, compute_checksum
 
 MAX_KEPT_RULE_COUNT = 16_384
+VALUE_FACTOR = 0.9  # A half-life of 6.6 jobs.
 
 
 class RuleMap(msgspec.Struct, frozen=True):
@@ -27,6 +28,7 @@ class RuleMap(msgspec.Struct, frozen=True):
     is_kept: np.ndarray  # By rule of the parent.
     column_indexes: np.ndarray  # By column of the parent: its index in the job.
     source_bins: np.ndarray  # uint8 [the parent's column, the job's bin]: the parent's bin.
+    value_factor: float
 
     def create_increment(self, parent: Ensemble) -> Ensemble:
         """Return the increment that turns the network alone into the kept rules' model."""
@@ -37,7 +39,8 @@ class RuleMap(msgspec.Struct, frozen=True):
         masks = np.take_along_axis(unpack_masks(nodes.masks[conditions]), source_bins, axis=1)
         nodes.masks[conditions] = pack_masks(masks)
         nodes = Nodes(nodes.starts, self.column_indexes[nodes.columns], nodes.masks)
-        return Ensemble(parent.network_weight - 1, (), nodes, parent.values[self.is_kept])
+        values = parent.values[self.is_kept] * np.float32(self.value_factor)
+        return Ensemble(parent.network_weight - 1, (), nodes, values)
 
 
 def has_level_edges(parent: Ensemble, level_edges: LevelEdges) -> bool:
@@ -69,8 +72,8 @@ def map_rules(
         source_bins.append(_find_source_bins(column, all_columns[index]))
     is_kept = np.zeros(len(parent.values), np.bool_)
     is_kept[np.argsort(-abs(parent.values), kind="stable")[:MAX_KEPT_RULE_COUNT]] = True
-    rule_map = RuleMap(is_kept, np.array(column_indexes, np.int16), np.array(source_bins, np.uint8))
-    return rule_map, tuple(all_columns[len(columns) :])
+    arrays = np.array(column_indexes, np.int16), np.array(source_bins, np.uint8)
+    return RuleMap(is_kept, *arrays, VALUE_FACTOR), tuple(all_columns[len(columns) :])
 
 
 def _is_counted(column: Column) -> bool:

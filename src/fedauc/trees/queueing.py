@@ -9,6 +9,7 @@ into one cell, but the limit on their effect along the proposed values covers al
 import numpy as np
 
 from fedauc.trees.columns import BIN_COUNT
+from fedauc.trees.ensemble import Ensemble
 from fedauc.trees.growth_rates import GrowthRates
 from fedauc.trees.nodes import NO_COLUMN, pack_masks
 from fedauc.trees.planning import draw_order
@@ -28,6 +29,8 @@ MIN_REPEATED_GAIN = 25.0  # A leaf with this squared z-score is measured again a
 GENERALIZATION_PROBABILITY = 0.6
 RETEST_GAIN = 1000  # Makes a probe include the column whose condition it has lost.
 VALUE_NODE_PRIORITY = 2.0  # Times the new children's mean gain.
+# The share is a typical rule's. It only scales a node's first probe, which measures it.
+KEPT_PROBE_COUNT, KEPT_RULE_PRIORITY, KEPT_RULE_SHARE = 600, 5.0, 0.015
 
 
 def grow_nodes(
@@ -67,6 +70,19 @@ def grow_nodes(
     priorities = queue.priorities * (queue.shares <= rates.max_probe_share)
     indexes = select_largest(priorities, 1e-9, 4 * len(request.segment_counts) + 100)
     state.queue = queue.select_nodes(indexes)
+
+
+def queue_kept_rules(state: GrowerState, rules: Ensemble) -> None:
+    """Begin a warm start's search at its parent's rules, because patterns drift near those."""
+    columns, masks = rules.nodes.pad_conditions()
+    generator = state.create_generator(5)
+    weights = abs(rules.values) * (columns.max(axis=1) < len(state.last_bins))
+    indexes = np.flatnonzero(weights)
+    indexes = indexes[draw_order(weights[indexes], generator)[:KEPT_PROBE_COUNT]]
+    state.queue = nodes = Candidates.create_roots(len(indexes), len(state.last_bins))
+    nodes.columns[:], nodes.masks[:] = columns[indexes], masks[indexes]
+    nodes.priorities[:], nodes.shares[:] = KEPT_RULE_PRIORITY, KEPT_RULE_SHARE
+    _generalize_nodes(nodes, generator)
 
 
 def _generalize_nodes(nodes: Candidates, generator: np.random.Generator) -> None:

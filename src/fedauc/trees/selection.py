@@ -13,18 +13,19 @@ from fedauc.trees.nodes import Nodes
 BLEND_WEIGHT = 0.9
 
 
-def blend_scores(boosted_scores: FloatArray, network_scores: FloatArray) -> FloatArray:
+def blend_scores(
+    boosted_scores: FloatArray, network_scores: FloatArray, weight: float = BLEND_WEIGHT
+) -> FloatArray:
     """Return the scores of the finished ensemble."""
-    return BLEND_WEIGHT * boosted_scores + (1 - BLEND_WEIGHT) * network_scores
+    return weight * boosted_scores + (1 - weight) * network_scores
 
 
-def finish_ensemble(ensemble: Ensemble) -> Ensemble:
+def finish_ensemble(ensemble: Ensemble, weight: float = BLEND_WEIGHT) -> Ensemble:
     ensemble = remove_unused_columns(merge_equal_rules(ensemble))
     if not len(ensemble.values):
         return NETWORK_ALONE
-    network_weight = BLEND_WEIGHT * ensemble.network_weight + 1 - BLEND_WEIGHT
-    values = BLEND_WEIGHT * ensemble.values
-    return Ensemble(network_weight, ensemble.columns, ensemble.nodes, values)
+    network_weight = weight * ensemble.network_weight + 1 - weight
+    return Ensemble(network_weight, ensemble.columns, ensemble.nodes, weight * ensemble.values)
 
 
 def remove_unused_columns(ensemble: Ensemble) -> Ensemble:

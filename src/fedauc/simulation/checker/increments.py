@@ -7,7 +7,7 @@ import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -82,7 +82,8 @@ def _decode_value(data: bytes, value_type: type[Value]) -> Value:
 def _compute_kept_rules(increment: _Increment) -> _Ensemble:
     """A stored mask has the bins at which its condition changes."""
     parent = _decode_value(increment.parent_ensemble, _Ensemble)
-    fields = _decode_value(increment.rule_map, dict[str, tuple[str, list[int], bytes]])
+    fields = _decode_value(increment.rule_map, dict[str, Any])
+    value_factor = np.float32(fields.pop("value_factor"))
     arrays = {key: np.frombuffer(item[2], item[0]).reshape(item[1]) for key, item in fields.items()}
     depths, is_kept = np.frombuffer(parent.nodes[0], np.uint8), arrays["is_kept"]
     columns = np.frombuffer(parent.nodes[1], "<u2")[is_kept.repeat(depths)]
@@ -92,7 +93,7 @@ def _compute_kept_rules(increment: _Increment) -> _Ensemble:
     bits = np.take_along_axis(bits, arrays["source_bins"][columns], axis=1)
     masks = np.packbits(np.diff(bits == 1, axis=1, prepend=False), axis=1, bitorder="little")
     nodes = depths[is_kept].tobytes(), arrays["column_indexes"][columns].tobytes(), masks.tobytes()
-    values = np.frombuffer(parent.values, "<f4")[is_kept].tobytes()
+    values = (np.frombuffer(parent.values, "<f4")[is_kept] * value_factor).tobytes()
     return _Ensemble(parent.network_weight - 1, [], nodes, values)
 
 

@@ -21,7 +21,8 @@ from fedauc.training.leader.reference import CoordinatorRows
 from fedauc.trees.encoding import encode_value
 from fedauc.trees.ensemble import Ensemble, decode_ensemble, encode_ensemble
 from fedauc.trees.kept_rules import has_level_edges, map_rules
-from fedauc.trees.state import LevelEdges, decode_state
+from fedauc.trees.queueing import queue_kept_rules
+from fedauc.trees.state import LevelEdges, decode_state, encode_state
 
 
 class FinishedRules(NamedTuple):
@@ -71,13 +72,14 @@ def create_validation(model: Model, rows: CoordinatorRows, weights: FloatArray) 
 
 def add_kept_rules(
     increment: Increment, earlier: Increments, plan: TrainingPlan, growth: bytes
-) -> Increment:
-    """`increment` adds the job's last columns. `growth` is the grower's state with them."""
+) -> tuple[Increment, bytes]:
+    """`increment` adds the job's last columns. `growth` is the grower's state. Return both anew."""
     if (parent := decode_parent(plan)) is None:
-        return increment
+        return increment, growth
     added, grower = decode_ensemble(increment.ensemble), decode_state(growth)
     columns = join_increments(earlier).columns + added.columns
     rule_map, carried_columns = map_rules(*parent, columns, grower)
+    queue_kept_rules(grower, rule_map.create_increment(parent.ensemble))
     ensemble = Ensemble(added.network_weight, added.columns + carried_columns)
     fields = plan.parent_ensemble, encode_value(rule_map)
-    return Increment(encode_ensemble(ensemble), increment.weights, *fields)
+    return Increment(encode_ensemble(ensemble), increment.weights, *fields), encode_state(grower)
