@@ -137,14 +137,15 @@ def test_parent_without_level_edges_passes_on_only_its_network(next_day, parent)
 
 @pytest.mark.parametrize(
     "changes",
-    [{"optional_inputs": ("column",)}, {"lookup_inputs": ((3, 9),)}, {"parent_ensemble": b""}],
+    [
+        {"optional_inputs": ("column",)},
+        {"lookup_inputs": ((3, 9),)},
+        {"parent_ensemble": b""},
+        {"previous_row_counts": {}},
+    ],
 )
-def test_network_is_trained_if_it_alone_reads_an_input(next_day, parent, changes):
-    plan = replace(
-        next_day.create_job(SETTINGS)[0],
-        parent_ensemble=parent.snapshot.ensemble,
-        parent_level_edges=parent.snapshot.level_edges,
-    )
+def test_network_is_trained_unless_rules_can_replace_it(next_day, parent, changes):
+    plan, _ = next_day.create_job(SETTINGS, parent.snapshot)
     assert warm_start.can_keep_network(plan)
     assert not warm_start.can_keep_network(replace(plan, **changes))
 

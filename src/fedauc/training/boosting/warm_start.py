@@ -43,11 +43,11 @@ def can_keep_network(plan: TrainingPlan) -> bool:
     """Return whether rules can learn whatever the network could, from the job's rows.
 
     They read no optional column. Few fraud rows give too noisy sums, and such a job's network has
-    the weights of merchants and other large vocabularies.
+    the weights of merchants and other large vocabularies. The first sum needs earlier row counts.
     """
     has_rounds = plan.settings.rounds is not None
     has_own_inputs = plan.optional_inputs or plan.lookup_inputs
-    is_large = plan.ceiling_totals[0] >= LARGE_JOB_FRAUD_CEILING
+    is_large = plan.ceiling_totals[0] >= LARGE_JOB_FRAUD_CEILING and bool(plan.previous_row_counts)
     return is_large and not (has_rounds or has_own_inputs) and decode_parent(plan) is not None
 
 
