@@ -1,0 +1,93 @@
+# Wide rule rounds
+
+## Problem
+
+On three sites, `card_window` needed about 30 rule rounds to reach its target (.9453; .411), and 151 to end. A round of 16,000 words took 0.46 s, of which 0.34 s
+did not depend on its length. So a wider round is cheaper per word. But simply widening the request diverged (.7983; .171 after 30 rounds), and a first stable
+prototype took 2.7 times the CPU time.
+
+## Method
+
+The production modules ran on cached bins and network scores, with summed vectors, clipping and noise, but without masks or screening. Options were compared at equal
+*model time*: `0.34 s + 0.12 s * words / 16,000` per round. Cells are the test AUC, and the mean recall from 0.05% to 0.2% false positives. **These are tuning data.**
+One run varies by about .0002; .003 on `card_window`, and by .001 on the others. So most constants were compared in four two-level designs of 12 to 24 runs per table.
+
+## The leaves' values
+
+The step rows give the covariances of the leaves. The earlier solver rescaled them to correlations, which breaks the linear dependencies between leaves. With a thousand leaves,
+that diverged. The new one leaves them unscaled, and solves by conjugate gradients on bitsets. That was not enough:
+
+| Solver | A member's pattern that the step rows lack | Largest change of a score in one round |
+|---|---|---|
+| Release 0.6.0 | AUC .96 on the pattern, in nine seeds of ten | |
+| Unscaled, raked with twice the Newton exponent | .48 to .96, oscillating | **146** |
+| Raked with the exponent 1, and one synthetic row in each leaf | Stable | 1.7 |
+
+Hundreds of leaves covered the pattern. No step row matched them, so each took a whole step. The benchmark tables did not show this: no raking, and no synthetic rows,
+changed rules-300k by under .001.
+
+**The covariances can still be wrong.** With a learning rate of .5 and a leaf threshold of half a standard deviation, three of five runs on `instant_scams` diverged, down to
+.9112; .210. About 250 leaves on one vocabulary's three columns overlapped in the members' bursts, twice as much as in the step rows. Each reversal gave those leaves
+the highest priority, so their count grew. Two changes address that:
+
+- **Overlapping leaves share their priority,** by the square root of their share of a lone leaf's step. It also gains by itself: on `card_window`, .9449; .410 became .9455; .412 at
+  8 s, and .9471; .424 became .9473; .426 at 26 s. The whole share in place of its root gained less.
+- **A reversed step lowers the next ones.** In a test with ten copies of two columns, changes of 60 to 90 per round fall below 4. It never acted in an honest benchmark run.
+  The divergence on `instant_scams` did not recur in 24 further runs, but four of those had neither change, so they prove nothing.
+
+| Rejected | Why |
+|---|---|
+| Synthetic rows in the intersection of 4 or 16 leaves with one sign | It fixed two tests, and made a third oscillate between AUCs of .59 and .82 |
+| A limit of 1.5 on the modelled rows' changes | Four more products. It halved the worst changes in the tests, and lost .001 on rules-300k |
+| A second coordinate per leaf that measures its overlap | Not built: it needs its own screening, and a bounded encoding |
+
+One overshoot remains possible. On a pattern in six columns that the step rows lack, the largest change was 15, against 12 in release 0.6.0.
+
+## The search
+
+| Change | Its own effect | Kept |
+|---|---|---|
+| No leaf for a child with over 80% of its probe | A third fewer leaves, and +.0003; +.003 on `card_window` at 16 s | Yes |
+| A leaf's priority is its own squared z-score, not its split's gain | +.0015 to +.004 on rules-1200k at 16 s, and nothing on `card_window` | Yes |
+| A leaf with a z-score of 5 is measured again | +.0003; +.003 on `card_window` at 8 s, and +.0008 on rules-1200k | Yes |
+| Conjunctions of two splits of one probe as leaves, to skip a level | -.0005 on `card_window`, and nothing on rules-1200k | No |
+| Probing new children at once | -.004 on rules-1200k at 16 s | No |
+| A fifth of the priority for negative leaves | +.001 on rules-1200k, and -.0004 on `card_window` | No |
+| More priority for small nodes; dropping a random condition | Up to -.002 and -.0003 | No |
+| 42,000 words for 28,000 | +.0001; +.002 on `card_window` at equal time, and -.0005 on `instant_scams` at 16 s | By the fraud rows |
+| Scales of `share ** -0.33` for `** -0.17` | +.0001, +.0009 and +.0004 on `card_window`, rules-300k and `instant_scams` | Yes |
+| A learning rate of .3 for .5 | Equal at 16 s. At the end, +.0003 on `card_window` and +.001 on rules-300k | .33 |
+| A least split gain of 9 for 4 | Half the download. -.0005; -.007 on `card_window`, and +.0016 on rules-300k | No |
+| 8 cells for 10 | Nothing, but the tests of banks that are no members failed | No |
+| 1,500,000 sampled rows for 600,000 | +.0002 on `card_window`, for 70% more CPU time | No |
+
+**Wrong guess: sharp conjunctions need many rounds because each level takes two.** Both ways to skip a level failed. The probes' targets were the limit: a split's gain is
+the same for a true conjunction and for a chance interval in a large node, whereas a leaf's own z-score grows with each true condition.
+
+## The members' kernels
+
+Matching one row against 512 nodes reads 64 bytes per column and block, although a node tests under three of 115 columns. Training now transposes 512 rows, and tests each
+distinct condition on all of them with eight vector comparisons. Scoring keeps the old kernel, because it serves single rows.
+
+| `card_window`, CPU time per round, on a loaded machine | Release 0.6.0 | Wide, old kernels | Wide |
+|---|---|---|---|
+| Leaves; probes; new rules | 485; 84; 351 | 1,760; 263; 976 | 1,080; 225; 676 |
+| All members' sums and scores, s | 1.28 and 0.41 | 2.41 and 1.04 | 0.70 and 0.30 |
+| A member's tables for the request, ms | 3 | 7 | 4 |
+
+A sampled row takes 521 ns: 20 to transpose, 63 to match, 46 for its norm, 38 for the leaves and 354 for its 331 cells. At 2.5 GHz, one vector operation or one scattered addition per cycle
+would take about 6, 15, 36, 31 and 132 ns, or 220 in all. The cells' five loads per addition stand in the way.
+
+## Linear rules: rejected
+
+In every second round, about 350 nodes each got a linear function of all columns (`experiments/linear_rules`). That raised `card_window` from .9471; .425 to .9477; .429 after 30 rounds,
+but its generator is Gaussian. These are medians of three seeds, with the prototype's constants, which were tuned on that table.
+
+| Table | Rounds | Without | With |
+|---|---|---|---|
+| rules-300k | 50 | .8881; .136 | .8838; .128 |
+| rules-40k | 60 | .8581; .118 | .8568; .116 |
+| census | 30 | .9533; .187 | .9509; .174, and one run diverged |
+| flights | 30 | .9051; .164 | .8319; .093 |
+
+They would also have needed a new model format, and a screen for sums that set weights directly.
