@@ -101,6 +101,7 @@ def run_year(consortium: Consortium, day_step: int) -> dict[str, object]:
         REPLACEMENT_DAY: lambda: replace_replica(consortium),
     }
     samples: dict[int, set[bytes]] = {}  # By day: of that day's table.
+    cold_start_causes: dict[int, str] = {}  # By day.
     usages, participants, renewal_days, previous_index = {}, {}, [], 0
     for day in range(0, DAY_COUNT + 1, day_step):
         date = set_day(day)
@@ -114,6 +115,10 @@ def run_year(consortium: Consortium, day_step: int) -> dict[str, object]:
         report = read_json("job report")
         participants[day] = {item["name"] for item in report["members"] if item["update_count"]}
         assert participants[day] <= set(consortium.member_names)
+        for finding in report["table_findings"]:
+            if finding["kind"] == "cold_start":
+                cold_start_causes[day] = finding["text"]
+        assert bool(report["job"]["parent_version"]) == (day > 0 and day not in cold_start_causes)
         if day == 0:
             run_script("fedauc export --version 1 --output first.safetensors")
         if day >= max(samples, default=-SAMPLE_DAYS) + SAMPLE_DAYS:
@@ -126,7 +131,9 @@ def run_year(consortium: Consortium, day_step: int) -> dict[str, object]:
 
     jobs = read_json("job list")
     assert [job["state"] for job in jobs] == ["finished"] * len(usages)
-    assert all(job["parent_version"] for job in jobs[1:]), "a job started cold"
+    leave_day = min(key for key in usages if key >= LEAVE_DAY)
+    assert "was trained by bank_0" in cold_start_causes.pop(leave_day)
+    assert all("ends a chain" in text for text in cold_start_causes.values()), cold_start_causes
     # The first certificates have expired, so each participant has a renewed one.
     late_participants = (names for key, names in participants.items() if key > 365)
     assert set().union(*late_participants) == set(consortium.member_names)
