@@ -145,7 +145,8 @@ def test_weights_restore_each_day_but_do_not_multiply_a_quickly_reported_attack(
     counts.fraud_counts[2] = 5000
     restored_counts = fit_label_model(counts).weights * counts.fraud_counts
     assert restored_counts[2] < 6200
-    assert restored_counts[10:20].mean() == pytest.approx(1000, rel=0.2)
+    assert restored_counts[3:20].sum() == pytest.approx(20 * 1000, rel=0.2)
+    assert restored_counts[20:].mean() == pytest.approx(1000, rel=0.2)
 
 
 def test_declared_curve_reveals_that_a_late_feed_has_stopped():

@@ -74,6 +74,16 @@ def test_files_of_one_day_count_together():
     assert list_unlabelled_paths(counts) == ["day=4/label=0/rows.csv"]
 
 
+def test_file_with_a_date_in_the_future_makes_no_delay_a_gap():
+    dates = np.datetime64("2026-06-30") - np.arange(60)
+    fraud_counts = np.interp(np.arange(60), [5, 45], [0, 1000]).astype(int).tolist()
+    counts = {
+        f"{date}.csv": (count, 10_000) for date, count in zip(dates, fraud_counts, strict=True)
+    }
+    days = LabelledDays(counts | {"backfill_20991231.csv": (1000, 10_000)}, {})
+    assert days.has_delay and not days.list_unlabelled_paths()
+
+
 def create_sketch(fraud_keys, legitimate_keys):
     builder, keys = SketchBuilder(), np.append(fraud_keys, legitimate_keys)
     builder.add_keys(keys, np.arange(len(keys)) < len(fraud_keys))

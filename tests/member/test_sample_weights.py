@@ -51,13 +51,14 @@ def read_ages(bank, rows):
 
 @pytest.mark.parametrize("row_limit", [1200, 9000])
 @pytest.mark.parametrize("layout", ["labels", "chargebacks", "cases"])
-def test_weights_give_every_day_with_labels_about_the_same_total(tmp_path, layout, row_limit):
+def test_weights_restore_the_total_of_the_newest_days(tmp_path, layout, row_limit):
     checked = load_rows(bank := write_files(tmp_path, layout), (row_limit, row_limit))
     rows = checked.rows
     ages = read_ages(bank, rows.positive)
     counts, totals = np.bincount(ages), np.bincount(ages, rows.fraud_weights)
     assert not checked.faults and counts[1:11].mean() < 0.5 * counts[-15:].mean()
-    assert totals[1:11].mean() == pytest.approx(totals[-15:].mean(), rel=0.35)
+    young_day_count = 11 + DAY_COUNT - len(totals)  # With those that have no label yet.
+    assert totals[:11].sum() == pytest.approx(young_day_count * totals[-15:].mean(), rel=0.35)
 
 
 def test_days_without_labels_give_few_legitimate_rows_but_are_reported(tmp_path):

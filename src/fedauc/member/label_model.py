@@ -86,11 +86,12 @@ def fit_label_model(
     maturities = curves[index] if is_delay[index] else prompt
 
     mature_counts = rates[index] * legitimate_counts
-    due_counts = mature_counts * (1 - maturities)
-    # Weights add at most the usual count of due labels, since an attack may be reported sooner.
-    weights = np.minimum(
-        1 / maturities.clip(1 / MAX_ROW_WEIGHT), 1 + due_counts / fraud_counts.clip(1)
-    )
+    # A day with too few labels for its weight passes the rest on to the next older days.
+    exposures = legitimate_counts * maturities
+    totals = np.minimum(legitimate_counts.cumsum(), MAX_ROW_WEIGHT * exposures.cumsum())
+    weights = (np.diff(totals, prepend=0) / exposures.clip(1e-9)).round(6).clip(1, MAX_ROW_WEIGHT)
+    # Only the expected labels get that weight, since an attack may be reported sooner.
+    weights = 1 + (weights - 1) * (mature_counts * maturities / fraud_counts.clip(1)).clip(max=1)
     # A feed that stops only shifts a curve, so it takes a declaration to notice that.
     min_maturities = np.maximum(maturities, declared * bool(delay_quantiles))
     lost_counts = _find_gaps(counts, min_maturities, min_expected_count)

@@ -28,6 +28,7 @@ from fedauc.member.label_model import (
 from fedauc.training.contract.fraud_weights import MAX_WEIGHT_RATIO
 
 MIN_SKETCHED_FRAUD_COUNT = 20  # Of a gap's expected labels, among the IDs in the files' sketches.
+MAX_AGE_STEP_DAYS = 31  # One file with a date far in the future must not make all others old.
 MIN_FEED_SHARE = 0.2  # Of the median day's labels: those that arrive in other files.
 
 _DAY_KEY = re.compile(r"(.*_)?(day|date|dt|ds)")
@@ -83,10 +84,10 @@ class LabelledDays:
         self._day_indexes |= {path: index for index, day in enumerate(days) for path in paths[day]}
         self._weights, self._legitimate_shares = np.ones((2, len(days) + 1))
         self._expected_rates, self._lost_counts = np.zeros((2, len(days) + 1))
-        self._moved_keys, self._moved_indexes, self._max_key = self._match_chargebacks()
-        self._has_feed = self.has_delay = False
+        self.has_delay = False
         if not days:
             return
+        self._moved_keys, self._moved_indexes, self._max_key = self._match_chargebacks()
         file_counts, volumes = np.array([counts[day] for day in days], float).T
         moved_counts = np.bincount(self._moved_indexes, minlength=len(days))[: len(days)]
         # A feed also has chargebacks of days before the window, which would count for its own days.
@@ -183,4 +184,5 @@ def _compute_ages(days: Sequence[Day]) -> dict[Day, float]:
         numbers = [datetime.date(*day).toordinal() for day in days]
     except (TypeError, ValueError, OverflowError):
         numbers = list(range(len(days), 0, -1))
-    return {day: float(numbers[0] - number) for day, number in zip(days, numbers, strict=True)}
+    steps = -np.diff(numbers, prepend=numbers[:1]).astype(float)
+    return dict(zip(days, steps.clip(max=MAX_AGE_STEP_DAYS).cumsum().tolist(), strict=True))

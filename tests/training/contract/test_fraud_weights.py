@@ -33,21 +33,23 @@ def test_no_row_factor_exceeds_the_ratio_times_the_mean(ratio):
         weights = draw_weights(np.random.default_rng(seed))
         factors = compute_row_factors(weights, ratio)
         assert factors.max() == pytest.approx(1) and ratio * factors.mean() > 1 - 1e-5
-        scales = (factors / weights)[factors < 1 - 1e-5]
-        assert scales == pytest.approx(scales.max(initial=0), rel=1e-5)
+        descending = factors[np.argsort(-weights, kind="stable")]
+        assert (np.diff(descending) < 1e-5).all() and descending[-1] > 0
+        if weights.max() <= ratio * weights.mean():
+            assert factors == pytest.approx(weights / weights.max(), rel=1e-4)
 
 
 def test_batches_follow_the_weights_and_repeat_no_row():
     generator, counts = np.random.default_rng(0), np.zeros(2000)
-    weights = np.repeat(np.float32([1, 3, 400]), [1500, 450, 50])
+    factors = np.repeat(np.float32([0.05, 0.25, 1]), [1500, 400, 100])
     rows = generator.random((2000, 2), np.float32)
     for round_index in range(200):
-        priorities = draw_priorities(weights, generator)
-        indexes = select_batch_indexes(rows, 250, 32, round_index, None, priorities=priorities)
-        assert len(set(indexes)) == 250
+        priorities = draw_priorities(factors, generator)
+        indexes = select_batch_indexes(rows, 275, 32, round_index, None, priorities=priorities)
+        assert len(set(indexes)) == 275
         counts[indexes] += 1 / 200
-    means = [part.mean() for part in np.split(counts, [1500, 1950])]
-    assert means == pytest.approx(np.unique(compute_row_factors(weights, 8)), rel=0.05)
+    means = [part.mean() for part in np.split(counts, [1500, 1900])]
+    assert means == pytest.approx([0.05, 0.25, 1], rel=0.05)
 
 
 def test_short_delays_request_a_low_ratio():
@@ -57,7 +59,7 @@ def test_short_delays_request_a_low_ratio():
 
     assert request_weight_ratio(None) == request_ratio(np.ones(60)) == 1
     assert request_ratio(1 - 0.6 ** np.arange(1, 61)) <= 2
-    assert request_ratio(np.interp(np.arange(60), [5, 45], [0, 1])) >= 5
+    assert request_ratio(np.interp(np.arange(60), [5, 45], [0, 1])) >= 4
 
 
 def test_minority_cannot_raise_the_ratio_and_few_rows_limit_it():
@@ -97,7 +99,9 @@ def create_consortium(late_count):
 
 def run_job(late_count, monkeypatch):
     """Return the results, the members' updates, and the AUC on the recent pattern."""
-    monkeypatch.setattr(fraud_weights, "MIN_WEIGHTED_ROW_COUNT", MEMBER_COUNT * FRAUD_COUNT / RATIO)
+    monkeypatch.setattr(
+        fraud_weights, "ROWS_PER_SQUARED_RATIO", MEMBER_COUNT * FRAUD_COUNT / RATIO**2
+    )
     (consortium, *test_rows), updates = create_consortium(late_count), []
 
     class Recorder:

@@ -109,12 +109,12 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
     def count_sampled_rows(self) -> NDArray[np.float64]:
         """Return the rows of each class that the newest sum's members have in memory.
 
-        Fraud rows count in units of the heaviest one.
+        Weighted fraud rows are as precise as fewer rows, by about the root of their weight ratio.
         """
         weights = self.participation.get_declared_rows()[0]
         shares = np.minimum(weights, self._row_limits).sum(axis=0) / weights.sum(axis=0).clip(1)
         accepted = self.participation.count_accepted_rows(is_present_only=True)
-        return np.asarray(shares * accepted / [self.weight_ratio, 1]).clip(1)
+        return np.asarray(shares * accepted / [self.weight_ratio**0.5, 1]).clip(1)
 
     def weigh_sources(self, noise: HistogramNoise | None) -> tuple[float, tuple[float, float]]:
         """Return the members' share of each class's mean, and the mean's effective row counts.
@@ -163,7 +163,7 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
             request,
             step_rows,
             self.compute_expected_rows(),
-            self.count_sampled_rows(),
+            self.count_sampled_rows() / [self.weight_ratio**0.5, 1],  # Of the heaviest row.
             self.weight_ratio,
         )
         return BoostingBroadcast(

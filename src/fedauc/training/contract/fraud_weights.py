@@ -10,8 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 MAX_WEIGHT_RATIO = 8
-MIN_WEIGHTED_ROW_COUNT = 6000  # In a smaller sum, the noise would cost more than the weights gain.
-MAX_CAPPED_SHARE = 0.03  # Of a member's total weight: what its requested ratio may cut off.
+# A ratio needs its square times this many fraud rows, or its noise would cost more than it gains.
+ROWS_PER_SQUARED_RATIO = 2500
+MAX_CAPPED_SHARE = 0.05  # Of a member's total weight: what its requested ratio may cut off.
 
 
 def request_weight_ratio(weights: NDArray[np.float32] | None) -> int:
@@ -30,7 +31,7 @@ def select_weight_ratio(
     if not fraud_counts.any():
         return 1
     median = np.quantile(requested_ratios, 0.5, weights=fraud_counts, method="inverted_cdf")
-    return max(int(min(median, MAX_WEIGHT_RATIO, fraud_total / MIN_WEIGHTED_ROW_COUNT)), 1)
+    return max(int(min(median, MAX_WEIGHT_RATIO, (fraud_total / ROWS_PER_SQUARED_RATIO) ** 0.5)), 1)
 
 
 def draw_priorities(
@@ -40,13 +41,17 @@ def draw_priorities(
     return generator.random(len(weights), np.float32) / weights
 
 
-def compute_row_factors(weights: NDArray[np.float32], weight_ratio: int) -> NDArray[np.float32]:
-    """Return `min(scale * weights, 1)`, with the least mean that is at least `1 / weight_ratio`.
+def compute_row_factors(
+    weights: NDArray[np.float32] | None, weight_ratio: float
+) -> NDArray[np.float32] | None:
+    """Return factors up to 1, with a mean of at least `1 / weight_ratio`, or None without rows.
 
-    The highest factor is 1, even if the mean is then higher.
+    The heaviest rows are the newest. So the weight that they cannot take goes to the next ones.
     """
-    descending = np.sort(weights)[::-1].astype(np.float64)
-    remainders = descending[::-1].cumsum()[::-1]
-    # Each entry assumes that the rows before it are capped. The right one is the largest.
-    scales = (len(weights) / weight_ratio - np.arange(len(weights))) / remainders
-    return (weights * np.float32(max(scales.max(), 1 / descending[0]))).clip(max=1)
+    if weights is None or not len(weights):
+        return None
+    order, factors = np.argsort(-weights, kind="stable"), np.empty_like(weights)
+    max_weight = min(weight_ratio * weights.mean(dtype=np.float64), weights.max())
+    totals = weights[order].cumsum(dtype=np.float64) / max_weight
+    factors[order] = np.diff(np.minimum(totals, np.arange(1, len(order) + 1)), prepend=0)
+    return factors.clip(max=1)

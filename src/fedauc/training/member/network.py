@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +14,11 @@ from fedauc.algorithms.objectives import has_tail_loss
 from fedauc.algorithms.scores import interpolate_table, quantize_scores
 from fedauc.masking.required_noise import MAX_COUNTED_ROWS
 from fedauc.training.contract.broadcast import Broadcast
-from fedauc.training.contract.fraud_weights import draw_priorities, request_weight_ratio
+from fedauc.training.contract.fraud_weights import (
+    compute_row_factors,
+    draw_priorities,
+    request_weight_ratio,
+)
 from fedauc.training.contract.imputation import impute_rows
 from fedauc.training.contract.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, LocalUpdate
 from fedauc.training.contract.rotation import compute_member_factors
@@ -41,8 +46,10 @@ class NetworkMember:
         self._plan, self._model, self._min_class_rows = data.plan, data.model, data.min_class_rows
         self._hard_negatives = HardNegativeSampler(data.rows.negative)
         self._class_rows, self._row_counts = data.rows[:2], data.rows.row_counts
-        self._fraud_weights = data.rows.fraud_weights
-        self._weight_ratio = request_weight_ratio(self._fraud_weights)
+        self._get_fraud_factors = lru_cache(1)(
+            partial(compute_row_factors, data.rows.fraud_weights)
+        )
+        self._weight_ratio = request_weight_ratio(data.rows.fraud_weights)
 
     def compute_update(
         self,
@@ -100,13 +107,14 @@ class NetworkMember:
         max_size = MAX_BATCH_ROWS
         if broadcast.batch_limits[class_index]:
             max_size = (plan.row_ceilings or broadcast.batch_limits)[class_index]
-        priorities = None
-        if class_index == 0 and self._fraud_weights is not None:
-            priorities = draw_priorities(self._fraud_weights, generator)
         size = math.ceil(rate * row_count)
         # A clipped class would lose weight, and under `MAX_COUNTED_ROWS` a sum could need noise.
         if row_share < 1 and not is_clipped:
             size = min(size, max(math.ceil(row_share * min(size, max_size)), MAX_COUNTED_ROWS))
+        priorities = None
+        ratio = max(len(rows) / max(min(size, max_size), 1), 1)
+        if class_index == 0 and (factors := self._get_fraud_factors(ratio)) is not None:
+            priorities = draw_priorities(factors, generator)
         # Known windows would help a fit to small sums.
         indexes = select_batch_indexes(
             rows,
