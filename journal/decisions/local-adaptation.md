@@ -44,11 +44,24 @@ rows. *Small* is a bank of `bank_pilot`, with 254.
   thresholds would be those of another model.
 - **Wrong guess:** the rules' `fold_bins` would give scores without a row's own label. The stored models had none.
 
+## Result
+
+On five fresh seeds (6601 to 6605), the adapted model's median AUC and recall were at least those of both other models at
+all nine banks; docs/benchmarks/results.md has the table. Single runs were worse. At `bank_pilot`'s middle bank, one
+was .009 AUC and .064 recall behind the bank's own model. At `instant_scams`' large bank, one lost .001 AUC against
+the shared model. A validation of about 100 fraud rows cannot confirm a small gain, so forward chaining over several
+blocks of days is the next thing to try. We did not tune on these seeds.
+
 ## Thresholds
 
 A fifth of a middle bank's rows is too few for the 0.1% threshold. So with under 100,000 legitimate validation rows,
 four more models score the earlier days out of fold. Without trees, all rows count, and the shared thresholds fill in the
-rates for which the bank has too few.
+rates for which the bank has too few. The out-of-fold models are weaker, and at two banks with about 300 fraud rows their 1%
+threshold gave 1.3%.
+
+At `instant_scams`' large bank, the 0.1% threshold gave 0.17% to 0.27% on the test days. We suspected the trained rows.
+But thresholds of the shared score from the bank's last trained days (0.17% to 0.31%) and from untrained rows of the
+following week (0.14% to 0.32%) were equally far off. So it is drift, which no choice of rows removes.
 
 Thresholds by money are fitted at the bank, because the held-out table has neither its currency nor its amounts. Odds
 times amount would rank optimally, and would need no fraud rate. Probability times amount is nearly equal at real fraud
