@@ -282,7 +282,7 @@ def test_noise_penalty_lowers_a_weight_in_the_first_boosting_rounds():
 
 def test_job_ends_with_its_best_rules_if_later_ones_do_harm(consortium, honest_results):
     screening, start_version = ScreeningSettings(enabled=False), NETWORK_ROUND_COUNT + 20
-    results = run_stage(consortium, ["leaf_reversal@-1000"], start_version, screening=screening)
+    results = run_stage(consortium, ["leaf_reversal@-300"], start_version, screening=screening)
     aucs = [result.snapshot.validation.auc for result in results]
     assert aucs[-2] < max(aucs) - 0.05
     assert results[-1].metrics.auc > honest_results[-1].metrics.auc - MARGINS[0].small_set
