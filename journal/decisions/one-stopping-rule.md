@@ -2,5 +2,79 @@
 
 ## Problem
 
-1,145 lines and 39 constants decided when a stage stops and what it keeps. One timed `card_window` job in nine lost .024 recall to a
-[blend that validated better by chance](../bugs/trees/blend-selection-lowers-proven-rules.md).
+1,145 lines and 39 constants decided when a stage stops and what it keeps. Each stage had its own schedule and its own selection. One timed `card_window` job in nine lost .024 recall to a
+[blend that validated better by chance](../bugs/trees/blend-selection-lowers-proven-rules.md). In default jobs on the presets, removing five guards had moved the AUC by at most .0012, so the plan was to delete all five.
+
+Figures are in process, on tuning seeds. A pair is the test AUC and the recall at 0.1% false positives.
+
+## Decision
+
+| Question | Both stages now |
+|---|---|
+| When a phase ends | `should_stop(scores, window_size, min_gain)`, after a least count of rounds. It reads a list, so the scores can come from any rows |
+| The score | The network's validation AUC. The rules' total gain in the members' sums, counted only in rounds whose version is selected |
+| Which version a stage ends with | The newest that is not clearly worse than the best, on paired ranks |
+| Waiting rounds | None unless members are absent. Two if they add little, and 4 or 12 if they add 2% of a class |
+| The rules' weight | Always 0.9 |
+
+The schedule stores only the round index at which each phase ends. A plateau lowers that index, and a job of fixed length has no rule, so both kinds of job share all other code.
+
+## The blend
+
+Test AUC of the last rules at each weight, with the narrow rounds of 0.6.0. The validation gain is in standard errors.
+
+| Table | Network | 0.3 | 0.6 | **0.9** | 1 | Validation gain |
+|---|---|---|---|---|---|---|
+| `card_window`, 31 rounds | .9318 | .9402 | .9440 | .9453 | .9454 | 7 |
+| `instant_scams`, 64 rounds | .9123 | .9271 | .9337 | .9352 | .9348 | 9 |
+| rules-1200k, 46 rounds | .8431 | .8679 | .8799 | .8840 | .8842 | 10 |
+| census | .9507 | .9522 | .9532 | .9538 | .9539 | 5 |
+| searches | .7223 | .7257 | .7277 | .7285 | .7286 | 3 |
+| stops | .8386 | .8390 | .8394 | .8397 | .8398 | **-2** |
+| voters | .8828 | .8829 | .8828 | .8825 | .8824 | 0.4 |
+
+0.9 is within .0004 of the best weight on all twelve tables that were traced, and on stops the validation rows have the wrong sign. So a search can only add noise.
+In 300 generated samples of a true rule, the search gave it 0.6 four times. The selection gives it 0.81 once.
+
+Rules without a gain in the sums still need one standard error of validation gain. Without that, chance rules cost a linear table .0014 to .0037.
+
+## The guards
+
+Each was deleted first, and then its regression tables were run. **Wrong guess: that equal results on the presets make them removable.** Three of five came back in a smaller form.
+
+| Guard | Without it | Now |
+|---|---|---|
+| L1 growth | The linear table fell from .826 and .822 to .803 and .806. Selection cannot help, because its 100 validation fraud rows miss the loss | Kept, in `overfitting.py`. It scores 8,192 step rows instead of 32,768 |
+| The members' loss | A burst that the reference lacks: .654 instead of .835 | Kept. It now reads the scores of the selected version: with those of the last one, late hostile rounds discarded all rules. Validation on members' rows can replace it |
+| Oscillation damping | A frequent fraud row that the reference lacks: a mean of .8199 instead of .8256 over 15 seeds | One rule without its own test or row limit: each late descent version that is not selected multiplies `U` by 1.5, up to 4. That gives .8261 |
+| The recall guard | One `instant_scams` refinement fell from .160 to .012 recall at a nearly equal AUC | It rejects no step. The selection refuses a version with half of the best one's recall, from the same ranks |
+| The warm start's fallback | On reversed labels, a job ended at .959 instead of .982 | No version is selected while the members' own AUC is below 0.5 |
+| The strict descent of large jobs, the slow members' own AUC, the halved gain while members are missing | No whole-job test changed | Deleted |
+
+The recall guard's rejections had a cost that was not known: a table of 250 prices now has .747 instead of .702, as a mean of three seeds.
+
+**Accepted losses.** A version inside a job can have half of its parent's recall (`tests/known_issues/test_lost_recall.py`), and a job may end with a version that lost up to half, instead of a fifth.
+That `instant_scams` job fell back to its twelfth version, and ended at .9392; .302, which was no worse than two other seeds. A job with slow members always has four waiting network rounds, instead of two to six.
+
+## What failed
+
+- **One score for the AUC and the recall:** each fraud row's rank, plus 0.1 times a smooth recall at 1%. It would have replaced the recall guard by one line.
+  But a pattern that the reference lacks looks the same as a collapse, because it moves a few legitimate rows to the top. The burst table then ended at .546 instead of .852, and one frequent-row seed at .579.
+- **Rejecting at twice the selection's tolerance,** to have one formula. That tolerance is small when no row gains, so it rejected the steps that repair a model.
+- **Rejected steps that count for nothing,** as before. Two of three seeds of a coarse table ran all 200 rounds. A rejected step is now a round without a gain, which also ended a known issue.
+
+## Hostile members
+
+The search over weights had also limited what false rules cost. Now the stage ends once its versions are no longer selected, and returns to the last selected one.
+These jobs had the wide rule rounds and the [short network stage](short-network-stage.md). Cells are the worst loss against the all-honest job, on the report rows, with one seed per table.
+
+| Table | Small set: AUC; recall (runs) | Large set: against its absence; against all honest (runs) | Margins |
+|---|---|---|---|
+| `card_window-900k` | .0028; .018 (6) | .0010; .0075 (4) | .009; .014; .017 |
+| rules-40k | .0037; .011 (2) | .0043; .0108 (1) | The same |
+| `bank_pilot` | None (1) | None (1) | The same |
+| rules-40k, 250 reference fraud rows | .0044; .002 (2) | | .019; .019; .025 |
+| `bank_pilot`, the same | .0046; .029 (2) | .0058; .0076 (1) | The same |
+
+No job named an honest member. All but the first row are the first seed of `--plan strongest-boosted --seed-offset 91000`. The first has seed 301, with shared and isotropic noise, injections with false splits,
+recall suppression, flipped labels and `ipm_offset`. Two attacked jobs of that table took 121 and 130 versions, against 50.

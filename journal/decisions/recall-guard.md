@@ -1,5 +1,7 @@
 # Steps and selection guard the recall
 
+> Superseded by [one-stopping-rule.md](one-stopping-rule.md).
+
 ## Problem
 
 On `card_window`, a job's recall at 0.1% false positives fell from .19 to .007, and that version was published. The AUC hardly changes when a few

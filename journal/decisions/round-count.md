@@ -1,5 +1,7 @@
 # Fewer rounds to the target
 
+> Superseded by [short-network-stage.md](short-network-stage.md), apart from the initial nodes.
+
 ## Problem
 
 On three sites, `card_window` needed 23 to 31 network rounds and 12 to 25 rounds with rules to reach its target of .9453; .411. A network round took 1.33 s with

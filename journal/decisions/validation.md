@@ -1,5 +1,7 @@
 # Validation: rejecting steps, stopping, and selecting weights
 
+> Superseded by [one-stopping-rule.md](one-stopping-rule.md) in its rules for stopping and selection.
+
 ## Problem
 
 With no held-out label in training, every job ran 200 rounds, and could export weights far below an

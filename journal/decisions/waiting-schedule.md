@@ -1,5 +1,7 @@
 # When a round waits for slow members
 
+> Superseded by [one-stopping-rule.md](one-stopping-rule.md) in its rules for stopping and selection.
+
 ## Problem
 
 Every way of applying stale gradients ruined the Gauss-Newton step. Final AUC in the prototype, with 10% slow members:
