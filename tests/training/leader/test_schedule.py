@@ -1,12 +1,16 @@
 import numpy as np
 import pytest
 
-from fedauc.algorithms.hyperparameters import LARGE_JOB
+from fedauc.algorithms.hyperparameters import BASIS_NETWORK, LARGE_JOB
 from fedauc.data.features.spec import FeatureSpec, NumericFeature
 from fedauc.training.boosting.stages import divide_rounds
 from fedauc.training.contract.settings import TrainingSettings
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.leader.schedule import SHORT_RULES, create_network_schedule
+from fedauc.training.leader.schedule import (
+    MIN_SHORT_MEMBER_COUNT,
+    SHORT_RULES,
+    create_network_schedule,
+)
 from fedauc.training.leader.stopping import Phase
 from fedauc.training.leader.trainer import decode_trainer_state
 from testing.boosted_jobs import create_rule_consortium, create_settings
@@ -21,7 +25,7 @@ def count_phase_rounds(
     network_settings = divide_rounds(TrainingSettings(**settings), False).network_settings
     schedule = create_network_schedule(network_settings, MIN_DESCENT_ROUND_COUNT, 6, is_warm_start)
     if is_short:
-        schedule.shorten_stage()
+        schedule.shorten_stage(MIN_SHORT_MEMBER_COUNT)
     phases, waits = [], []
     while True:
         phases.append(schedule.get_phase())
@@ -90,7 +94,7 @@ def test_two_consecutive_screened_rounds_resume_a_short_descent(screened_rounds,
 
 def test_screened_stage_regains_its_whole_regularization():
     schedule = create_network_schedule(TrainingSettings(), MIN_DESCENT_ROUND_COUNT, 6, False)
-    schedule.shorten_stage()
+    schedule.shorten_stage(MIN_SHORT_MEMBER_COUNT)
     factors = []
     for _ in range(2):
         schedule.record_accepted_share(0.8)
@@ -106,11 +110,15 @@ def is_short_stage(consortium, **settings):
 
 def test_only_automatic_rules_on_all_columns_replace_rounds_of_a_large_job(monkeypatch):
     consortium = create_rule_consortium()
-    assert not is_short_stage(consortium)
     monkeypatch.setattr("fedauc.training.engine.select_hyperparameters", lambda *_: LARGE_JOB)
+    assert not is_short_stage(consortium)
+    monkeypatch.setattr("fedauc.training.leader.schedule.MIN_SHORT_MEMBER_COUNT", 2)
     assert is_short_stage(consortium)
     for settings in {"boosting_rounds": 0}, {"boosting_rounds": 200}, {"objective": "pairwise"}:
         assert not is_short_stage(consortium, **settings)
+    with monkeypatch.context() as patch:
+        patch.setattr("fedauc.training.engine.select_hyperparameters", lambda *_: BASIS_NETWORK)
+        assert not is_short_stage(consortium)
     features = tuple(NumericFeature(name, (0, 1), (0, 1)) for name in "abcdefgh")
     consortium.spec = FeatureSpec(features, optional_columns=("a",))
     assert not is_short_stage(consortium)

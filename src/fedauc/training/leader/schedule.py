@@ -15,6 +15,9 @@ MIN_WARM_ROUND_COUNT = 10
 SHORT_RULES = StoppingRule(2, 1, 0.02), StoppingRule(6, 2, 0.0012), WAITING_RULE
 # Of the L1 penalty, the input noise and the dropout. Few steps cannot overfit, and these slow them.
 SHORT_REGULARIZATION_FACTOR = 0.35
+# Fewer members' rounds are cheap. Their own patterns also weigh more, which a short stage fits
+# until screening takes them for noise.
+MIN_SHORT_MEMBER_COUNT = 64
 # Screening lowers honest members by less, or for one round.
 MIN_ACCEPTED_SHARE, SCREENED_ROUND_COUNT = 0.9, 2
 # A job whose length is known in advance has this fraction of its rounds in each later phase.
@@ -31,8 +34,8 @@ class NetworkSchedule(Schedule, kw_only=True):
     deferred_round_count: int = 0  # The rounds that took no step because a sum lacked noise.
     repeated_round_count: int = 0
 
-    def shorten_stage(self) -> None:
-        if not self.min_round_count:
+    def shorten_stage(self, member_count: int) -> None:
+        if member_count >= MIN_SHORT_MEMBER_COUNT and not self.min_round_count:
             self.full_rules, self.rules = self.rules, SHORT_RULES
 
     def get_regularization_factor(self) -> float:
