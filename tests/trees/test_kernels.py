@@ -1,6 +1,8 @@
 import subprocess
 import sys
 
+from fedauc.trees import intrinsics, kernels
+
 MODULE = """
 from fedauc.trees.kernels import compile_loop
 
@@ -40,3 +42,30 @@ def test_truncated_cache_is_replaced(tmp_path):
     for path in (tmp_path / "__pycache__").glob("*.nb?"):
         path.write_bytes(b"")
     assert [count_cache_hits(tmp_path) for _ in range(2)] == [0, 1]
+
+
+def test_cache_has_no_code_of_other_sources(tmp_path, monkeypatch):
+    """Each source differs from the previous one in one input, and its first cache write fails."""
+    path, intrinsics_path = tmp_path / "loop.py", tmp_path / "intrinsics.py"
+    monkeypatch.setattr(intrinsics, "__file__", str(intrinsics_path))
+
+    def run_loop(factor, offset):
+        path.write_text(source := f"def scale(number):\n    return {factor} * number + OFFSET\n")
+        exec(compile(source, path, "exec"), names := {"__name__": __name__, "OFFSET": offset})
+        loop = kernels.compile_loop(names["scale"])
+        assert loop(1) == factor + offset
+        return sum(loop.stats.cache_hits.values())
+
+    for factor, offset, intrinsics_text, version in [
+        (2, 0, "", "1"),
+        (3, 0, "", "1"),
+        (3, 5, "", "1"),
+        (3, 5, "changed", "1"),
+        (3, 5, "changed", "2"),
+    ]:
+        intrinsics_path.write_text(intrinsics_text)
+        monkeypatch.setattr(kernels, "__version__", version)
+        with monkeypatch.context() as patch:
+            patch.setattr(kernels.IndexDataCacheFile, "_save_data", lambda *_: 1 / 0)
+            assert run_loop(factor, offset) == 0
+        assert [run_loop(factor, offset) for _ in range(2)] == [0, 1]

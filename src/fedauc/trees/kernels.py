@@ -5,18 +5,24 @@ the matching nodes are the AND of one bitset per column. See `CompactTable`. Tra
 and new nodes in each round, so it matches 512 rows against one node. See `conditions.py`.
 """
 
+import inspect
 import math
 from collections.abc import Callable
 from contextlib import suppress
+from numbers import Number
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numba import njit
-from numba.core.caching import FunctionCache
+from numba.core.caching import FunctionCache, IndexDataCacheFile
 from numba.core.runtime import rtsys
 from numba.cpython.unsafe.numbers import trailing_zeros
+from xxhash import xxh3_64_intdigest
 
+from fedauc import __version__
 from fedauc.algorithms.scores import GRID_POINTS_PER_UNIT, SCORE_LIMIT
+from fedauc.trees import intrinsics
 from fedauc.trees.intrinsics import (
     BLOCK_SIZE,
     WORD_COUNT,
@@ -33,17 +39,38 @@ ONE, ALL_BITS = np.uint64(1), np.uint64(2**64 - 1)
 INTERVAL_PENALTY, SUBSET_PENALTY = 3.0, 1.4  # In squared standard deviations.
 
 
+class _DigestCacheFile(IndexDataCacheFile):
+    """Names each file by all inputs of its code. Numba's index can name a file of older code."""
+
+    def load(self, key):
+        return self._load_data(self._format_name(key))
+
+    def save(self, key, data):
+        self._save_data(self._format_name(key), data)
+
+    def _format_name(self, key):
+        inputs = key, self._source_stamp, self._version
+        return self._data_name(xxh3_64_intdigest(repr(inputs).encode()))
+
+
 class _OptionalCache(FunctionCache):
     """Numba writes its cache without a sync, so a power loss or a full disk can damage it."""
+
+    def __init__(self, function):
+        """Numba tracks only the function's file, but inlines intrinsics and imported constants."""
+        super().__init__(function)
+        paths = inspect.getfile(function), __file__, intrinsics.__file__
+        digests = [xxh3_64_intdigest(Path(path).read_bytes()) for path in paths]
+        constants = [item for item in function.__globals__.items() if isinstance(item[1], Number)]
+        stamp = __version__, digests, constants
+        self._cache_file = _DigestCacheFile(self.cache_path, self._impl.filename_base, stamp)
 
     def load_overload(self, signature, target_context):
         """The base class also imports all that the compiler needs, which takes 0.6 s."""
         rtsys.initialize(target_context)
         try:
             return self._load_overload(signature, target_context)
-        except Exception:  # Unpickling can raise anything.
-            with suppress(OSError):
-                self.flush()
+        except Exception:  # The file is absent, or damaged. Unpickling can raise anything.
             return None
 
     def save_overload(self, signature, result):
