@@ -1,3 +1,5 @@
+import errno
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -38,3 +40,18 @@ def test_threads_need_spare_cores(monkeypatch, core_count, process_count, expect
     monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(core_count)))
     parallel.start_threads(process_count)
     assert parallel.has_threads() == expected
+
+
+@pytest.mark.parametrize("error_number", [errno.EINVAL, errno.EPERM])
+def test_threads_compute_although_they_cannot_be_pinned(monkeypatch, error_number):
+    def refuse_affinity(*_):
+        raise OSError(error_number, "refused")
+
+    monkeypatch.setattr(parallel, "_executor", None)
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(3)))
+    monkeypatch.setattr("os.sched_setaffinity", refuse_affinity)
+    parallel.start_threads()
+    barrier = threading.Barrier(3, timeout=60)
+    with parallel._executor:
+        for _ in range(2):
+            assert sorted(parallel.map_in_parallel(lambda _: barrier.wait(), range(3))) == [0, 1, 2]

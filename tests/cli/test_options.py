@@ -1,3 +1,8 @@
+import json
+import os
+import subprocess
+import sys
+
 import pytest
 
 from fedauc.cli.options import print_table
@@ -9,3 +14,26 @@ from fedauc.cli.options import print_table
 def test_text_of_a_table_is_never_markup(capsys, text):
     print_table([text], [[text]])
     assert list(map(str.strip, capsys.readouterr().out.splitlines())) == [text, text]
+
+
+def test_long_last_cell_widens_no_other_line(capsys):
+    print_table(["action", "subjects"], [["enroll", "bank, " * 60], ["submit", "job"]])
+    assert capsys.readouterr().out.splitlines()[::2] == ["action  subjects", "submit  job"]
+
+
+PRINTING_PROGRAM = """
+from fedauc.cli import main, options
+
+text = "K\\xf6ln \\u6771\\u4eac \\U0001f4b3"
+main.app = lambda: (print(text), options.print_table([text], []), options.print_json(text))
+main.main()
+"""
+
+
+@pytest.mark.parametrize("encoding", ["ascii", "latin-1", "utf-8"])
+def test_output_escapes_what_the_locale_cannot_encode_and_json_is_utf8(encoding):
+    environment, text = os.environ | {"PYTHONIOENCODING": encoding}, "Köln 東京 💳"
+    output = subprocess.check_output([sys.executable, "-c", PRINTING_PROGRAM], env=environment)
+    *lines, json_line = output.splitlines()
+    assert lines == [text.encode(encoding, "backslashreplace")] * 2
+    assert json.loads(json_line) == text

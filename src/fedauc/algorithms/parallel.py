@@ -9,6 +9,7 @@ import os
 from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import numpy as np
@@ -30,9 +31,12 @@ def start_threads(process_count: int = 1) -> None:
     if thread_count >= MIN_THREAD_COUNT:
         # Without disjoint cores, the kernel often wakes the threads on the same one.
         core_sets = [cores[index::thread_count] for index in range(1, thread_count)]
-        _executor = ThreadPoolExecutor(
-            len(core_sets), "blocks", lambda: os.sched_setaffinity(0, core_sets.pop())
-        )
+
+        def pin_thread() -> None:
+            with suppress(OSError):  # A thread starts at first use, maybe in a smaller cpuset.
+                os.sched_setaffinity(0, core_sets.pop())
+
+        _executor = ThreadPoolExecutor(len(core_sets), "blocks", pin_thread)
 
 
 def has_threads() -> bool:

@@ -1,6 +1,7 @@
 """Entry point. Command modules import their dependencies lazily, so start-up stays fast."""
 
 import gc
+import io
 import os
 import sys
 from typing import Annotated
@@ -99,6 +100,8 @@ def main() -> None:
     os.environ.setdefault("ARROW_DEFAULT_MEMORY_POOL", "system")
     # At the default of 700, the full collections during the imports of `job submit` take 0.3 s.
     gc.set_threshold(20_000)
+    if isinstance(sys.stdout, io.TextIOWrapper):  # The locale may be unable to encode users' text.
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app()
     except (FedaucError, OSError) as error:

@@ -50,7 +50,7 @@ def format_time(timestamp: float | None) -> str:
 def print_json(value: object) -> None:
     import msgspec
 
-    print(msgspec.json.encode(value).decode())
+    typer.echo(msgspec.json.encode(value))  # JSON is UTF-8 in every locale.
 
 
 def print_error(error: Exception) -> None:
