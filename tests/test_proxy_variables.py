@@ -1,7 +1,13 @@
+import random
+import string
+from base64 import b64encode
+from urllib.parse import quote, unquote, urlsplit
+
 import pytest
 
+from fedauc.data.storage.s3_settings import remove_credentials
 from fedauc.errors import FedaucError
-from fedauc.proxy_variables import find_environment_proxy
+from fedauc.proxy_variables import find_environment_proxy, is_proxy_url
 
 
 @pytest.fixture(autouse=True)
@@ -51,3 +57,19 @@ def test_error_of_an_invalid_proxy_omits_its_password(monkeypatch, value):
     with pytest.raises(FedaucError, match="HTTPS_PROXY must") as error:
         find_environment_proxy("a.invalid")
     assert "secret" not in str(error.value) and error.value.__context__ is None
+
+
+@pytest.mark.parametrize("scheme", ["", "http://"])
+def test_password_of_any_characters_reaches_the_proxy_and_no_error(monkeypatch, scheme):
+    generator, alphabet = random.Random(0), string.punctuation.replace("%", " ü1")
+    for _ in range(300):
+        password = "".join(generator.choices(alphabet, k=4)) + "secret"
+        header = b64encode(f"user:{password}".encode()).decode()
+        for spelling in password, quote(password, safe=""):
+            monkeypatch.setenv("HTTPS_PROXY", text := f"{scheme}user:{spelling}@proxy:3128")
+            url = urlsplit(proxy_url := find_environment_proxy("a.invalid"))
+            assert (unquote(url.password), url.hostname, url.port) == (password, "proxy", 3128)
+            assert is_proxy_url(proxy_url)
+            assert not is_proxy_url(text) or urlsplit(text).hostname == "proxy"
+            message = remove_credentials(OSError(f"{text} {proxy_url} Basic {header}"))
+            assert "secret" not in message and header not in message

@@ -202,6 +202,7 @@ def test_invalid_roster_file_names_the_line(tmp_path, text, message):
         ("min_class_rows = 1", "min_class_row = 8", "unknown field `min_class_row`"),
         ("min_class_rows = 1", "min_class_rows = 0", "min_class_rows"),
         ("min_class_rows = 1", 'proxy = "proxy.example:3128"', "proxy must have the form"),
+        ("min_class_rows = 1", 'proxy = "http://user:pass#word@proxy:1"', "proxy must have"),
         ("min_class_rows = 1", "min_class_rows =", "line"),
     ],
 )

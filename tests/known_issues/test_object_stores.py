@@ -1,4 +1,4 @@
-"""Stores whose answers violate the S3 specification."""
+"""Stores whose responses violate the S3 specification, and keys that obstore refuses."""
 
 from contextlib import suppress
 
@@ -8,15 +8,6 @@ import pytest
 from fedauc.data.storage.base import StorageError
 from fedauc.data.storage.sources import scan_source
 from testing.stored_tables import ParquetDirectory
-
-MAX_LISTING_COUNT = 50  # Later listings are valid, so that the test ends.
-
-
-def create_two_day_directory(s3_url, prefix):
-    directory = ParquetDirectory(s3_url.format(prefix=prefix))
-    for day in range(2):
-        directory.write_day(day, pa.table({"id": [day], "label": [day]}))
-    return directory
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other object shows the constant")
@@ -30,19 +21,24 @@ def test_only_object_gets_another_checksum_when_it_is_replaced_under_a_constant_
     assert len(checksums) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Arrow repeats the first page")
-def test_truncated_listing_without_a_continuation_token_ends(s3_url):
-    def count_listings():
-        return sum(exchange.is_listing for exchange in proxy.exchanges)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="obstore returns an empty listing")
+def test_iceberg_partition_is_refused_if_only_its_metadata_listing_is_an_html_page(s3_url):
+    directory = ParquetDirectory(s3_url.format(prefix="invalid-page/table"))
+    directory.write_day(1, pa.table({"id": [1], "label": [1]}))
+    directory.objects.put("metadata/v1.metadata.json", b"{}")
+    with directory.run_proxy() as proxy:
+        proxy.change_response = lambda item: (
+            item._replace(body=b"<html></html>") if "metadata" in item.target else item
+        )
+        assert not scan_source(directory.format_source("day=1")).files
 
-    def truncate_listing(exchange):
-        if count_listings() >= MAX_LISTING_COUNT:
-            return exchange
-        body = exchange.body.replace(b"<IsTruncated>false", b"<IsTruncated>true")
-        return exchange._replace(body=body)
 
-    directory = create_two_day_directory(s3_url, "truncated-listing/table")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="obstore refuses the whole page")
+def test_key_with_an_empty_component_hides_no_other_object(s3_url):
+    directory, files = ParquetDirectory(s3_url.format(prefix="double-slash/table")), []
+    for name in "day=0/rows.parquet", "day=1/EMPTY/rows.parquet":  # SeaweedFS merges slashes.
+        directory.write_file(name, pa.table({"id": [1], "label": [1]}))
     with directory.run_proxy() as proxy, suppress(StorageError):
-        proxy.change_response = truncate_listing
-        scan_source(directory.source)
-    assert count_listings() < MAX_LISTING_COUNT
+        proxy.change_response = lambda item: item._replace(body=item.body.replace(b"EMPTY", b""))
+        files = scan_source(directory.source).files
+    assert files

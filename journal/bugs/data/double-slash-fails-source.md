@@ -1,5 +1,7 @@
 # One key with `//` failed a whole source
 
+> Superseded by [One S3 client](../../decisions/one-s3-client.md).
+
 - **Found by:** an independent model tester.
 - **Symptom:** The member declined the job with `a request to the store failed`. Two keys that differed only in a slash
   also got one path, so one was dropped.

@@ -1,5 +1,7 @@
 # A truncated listing without a continuation token never ends
 
+> Superseded by [One S3 client](../../decisions/one-s3-client.md).
+
 - **Found by** an independent model tester, with a proxy.
 - **Symptom.** Arrow requested the first page forever. obstore, which listed the archive, took the page for the whole listing.
 - **Cause.** Neither library checks the token, and neither can be stopped or shows the flag.

@@ -13,12 +13,11 @@ import re
 import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import timedelta
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Protocol
 from urllib.parse import unquote, urlsplit
 
-from fedauc.data.storage import s3_settings
+from fedauc.data.storage import s3_client, s3_settings
 from fedauc.errors import FedaucError
 from fedauc.files import sync_path
 from fedauc.replication.contract.archive import find_last_index
@@ -43,8 +42,7 @@ class _Backend(Protocol):
 
     def stat_object(self, name: str) -> object: ...
 
-    def list_entry_names(self, after_name: str) -> list[str]:
-        """Names up to `after_name` may be omitted."""
+    def list_entry_names(self) -> Iterator[list[str]]: ...
 
 
 class ArchiveStore:
@@ -128,20 +126,15 @@ class ArchiveStore:
         return max(self._list_indexes(), default=0)
 
     def _list_indexes(self) -> set[int]:
-        """obstore takes a truncated page without a continuation token for the whole listing.
-
-        So the listing continues until it adds no name, or has reached an entry that is newer than
-        this call, because a leader may keep writing.
-        """
+        """A leader may keep writing, so the listing also ends at an entry newer than this call."""
         names, newer_name = set[str](), ""
-        while newer_name not in names:
-            with self._convert_errors():
-                new_names = set(self._backend.list_entry_names(max(names, default=""))) - names
-            if not new_names:
-                break
-            if names and not newer_name:
-                newer_name = _format_name(find_last_index(self) + 1).rpartition("/")[2]
-            names |= new_names
+        with self._convert_errors():
+            for new_names in self._backend.list_entry_names():
+                if names and not newer_name:
+                    newer_name = _format_name(find_last_index(self) + 1).rpartition("/")[2]
+                names.update(new_names)
+                if newer_name in names:
+                    break
         return {int(name) for name in names if re.fullmatch("[0-9]{16}", name)}
 
     def _read_identity(self) -> bytes:
@@ -229,8 +222,8 @@ class _DirectoryBackend:
     def stat_object(self, name: str) -> object:
         return (self._directory / name).stat()
 
-    def list_entry_names(self, after_name: str) -> list[str]:
-        return [path.name for path in (self._directory / ENTRY_DIRECTORY).iterdir()]
+    def list_entry_names(self) -> Iterator[list[str]]:
+        yield [path.name for path in (self._directory / ENTRY_DIRECTORY).iterdir()]
 
     def _is_next_entry(self, name: str) -> bool:
         """Return whether the leader may be creating this entry. It creates them in order."""
@@ -241,24 +234,10 @@ class _DirectoryBackend:
 
 class _S3Backend:
     def __init__(self, url: str) -> None:
-        from obstore.store import S3Store
-
         bucket, key, url_options = s3_settings.parse_s3_url(url)
-        settings = s3_settings.read_s3_settings(url_options)
-        options: dict[str, Any] = {
-            "config": settings.format_store_options(),
-            "client_options": settings.format_client_options(),
-            "retry_config": {
-                "max_retries": s3_settings.MAX_RETRY_COUNT,
-                "retry_timeout": timedelta(seconds=s3_settings.REQUEST_TIMEOUT_SECONDS),
-                "backoff": {
-                    "init_backoff": timedelta(milliseconds=s3_settings.MIN_BACKOFF_MILLISECONDS),
-                    "max_backoff": timedelta(milliseconds=s3_settings.MAX_BACKOFF_MILLISECONDS),
-                    "base": 2,
-                },
-            },
-        }
-        self._store = S3Store(bucket, prefix=unquote(key).strip("/") or None, **options)
+        settings, prefix = s3_settings.read_s3_settings(url_options), unquote(key).strip("/")
+        timeout_seconds = s3_settings.REQUEST_TIMEOUT_SECONDS
+        self._store = s3_client.create_client(settings, bucket, prefix or None, timeout_seconds)
 
     def create_layout(self) -> None:
         """A prefix needs no creation."""
@@ -277,7 +256,7 @@ class _S3Backend:
                 return False
             return True
 
-        return s3_settings.retry_request(put_object, lambda e: isinstance(e, BlockingIOError))
+        return s3_settings.retry_request(put_object)
 
     def replace_objects(self, contents: dict[str, bytes]) -> None:
         for name, content in contents.items():
@@ -289,7 +268,6 @@ class _S3Backend:
     def stat_object(self, name: str) -> object:
         return self._store.head(name)
 
-    def list_entry_names(self, after_name: str) -> list[str]:
-        offset = f"{ENTRY_DIRECTORY}/{after_name}" if after_name else None
-        batches = self._store.list(ENTRY_DIRECTORY, offset=offset)
-        return [item["path"].rpartition("/")[2] for batch in batches for item in batch]
+    def list_entry_names(self) -> Iterator[list[str]]:
+        for objects in s3_client.list_objects(self._store, ENTRY_DIRECTORY):
+            yield [key.rpartition("/")[2] for key in objects]

@@ -9,7 +9,6 @@ import tomllib
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, ClassVar, Literal, TypeVar
-from urllib.parse import urlsplit
 
 import msgspec
 import tomli_w
@@ -22,7 +21,7 @@ from fedauc.errors import FedaucError
 from fedauc.files import write_private_file
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import DEFAULT_MODEL, MODEL_NAME_PATTERN, Enrollment, Role
-from fedauc.proxy_variables import find_environment_proxy
+from fedauc.proxy_variables import find_environment_proxy, is_proxy_url
 from fedauc.replication.contract.generation import Generation, Voter, create_initial_generation
 from fedauc.training.contract.settings import SamplingRate
 
@@ -139,10 +138,8 @@ class ClientConfig(Config, kw_only=True):
     proxy: str | None = None
 
     def __post_init__(self) -> None:
-        if self.proxy is not None:
-            url = urlsplit(self.proxy)
-            if url.scheme not in ("http", "https") or not url.hostname or not url.port:
-                raise ValueError("proxy must have the form http://[user:password@]host:port")
+        if self.proxy is not None and not is_proxy_url(self.proxy):
+            raise ValueError("proxy must have the form http://[user:password@]host:port")
 
 
 class JobMinimums(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

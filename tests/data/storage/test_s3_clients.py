@@ -6,6 +6,7 @@ import itertools
 import os
 import ssl
 import time
+from base64 import b64encode
 
 import numpy as np
 import pyarrow as pa
@@ -21,6 +22,7 @@ from fedauc.data.storage.locations import parse_location
 from fedauc.data.tables.reading import Dataset
 from fedauc.deployment.archive_store import ArchiveStore, ArchiveStoreError
 from testing.s3_proxy import run_s3_proxy
+from testing.s3_server import ENVIRONMENT
 from testing.stored_tables import DeltaDirectory, ParquetDirectory
 
 STORE_ERRORS = StorageError, ArchiveStoreError
@@ -52,7 +54,7 @@ def write_archive(url):
 CLIENTS = {
     "parquet": (read_table, "rows.parquet"),
     "delta": (read_table, "00000.json"),
-    "output": (write_output, "partNumber"),
+    "output": (write_output, "/output"),
     "archive": (write_archive, "entries"),
 }
 for_clients = pytest.mark.parametrize("prefix", CLIENTS)
@@ -206,8 +208,6 @@ def test_upload_succeeds_exactly_if_it_replaces_the_object(
         return request.method, request.target.partition("uploadId")[0]
 
     requests = sorted(set(map(describe_request, proxy.exchanges)))
-    if refusal[0] == 200:  # Only the completion can report an error with this status.
-        requests = [item for item in requests if item[0] == "POST" and "uploads" not in item[1]]
     assert requests
     for failed in requests:
         write_output(url, b"previous")
@@ -217,6 +217,76 @@ def test_upload_succeeds_exactly_if_it_replaces_the_object(
         with pytest.raises(StorageError):
             write_output(proxy_url, content)
         assert read_output(url) == b"previous"
+
+
+@pytest.mark.parametrize("byte_count", [0, 1000, 11 << 20])
+def test_upload_has_no_chunked_encoding(proxy, byte_count):
+    proxy.refuse_request = lambda item: (
+        (501, "NotImplemented") if "chunked" in item.headers.get("content-encoding", "") else None
+    )
+    write_output(url := format_url("unchunked", proxy.endpoint), bytes(byte_count))
+    assert read_output(url) == bytes(byte_count)
+
+
+@pytest.mark.parametrize("failed_target", ["partNumber=1", "partNumber=6", "?uploadId"])
+def test_failed_multipart_upload_is_aborted(proxy, failed_target):
+    proxy.refuse_request = lambda item: (
+        (403, "AccessDenied") if failed_target in item.target and item.method != "DELETE" else None
+    )
+    with pytest.raises(StorageError):
+        write_output(format_url("aborted", proxy.endpoint), bytes(26 << 20))
+    assert [item.method for item in proxy.exchanges].count("DELETE") == 1
+
+
+@for_clients
+@pytest.mark.parametrize("password", ["Example@Pass^word", "Example#Pass/word", "Example%40Pass"])
+def test_proxy_gets_its_password_and_no_error_repeats_it(
+    endpoint, proxy, monkeypatch, prefix, password
+):
+    header = b64encode(f"user:{password.replace('%40', '@')}".encode()).decode()
+    monkeypatch.setenv("HTTP_PROXY", proxy.endpoint.replace("//", f"//user:{password}@"))
+    proxy.refuse_request = lambda item: (
+        None if item.headers.pop("proxy-authorization") == f"Basic {header}" else (407, "Wrong")
+    )
+    use_store(prefix, endpoint := endpoint.replace("127.0.0.1", PROXIED_HOST))
+    proxy.refuse_request = lambda item: (
+        (407, f"{password} {header}") if CLIENTS[prefix][1] in item.target else None
+    )
+    with pytest.raises(STORE_ERRORS, match="407") as error:
+        use_store(prefix, endpoint)
+    assert "Example" not in str(error.value) and header not in str(error.value)
+
+
+@pytest.mark.parametrize(
+    ("region", "domain"),
+    [
+        ("eu-west-1", "amazonaws.com"),
+        ("us-gov-west-1", "amazonaws.com"),
+        ("cn-north-1", "amazonaws.com.cn"),
+        ("cn-northwest-1", "amazonaws.com.cn"),
+        ("eusc-de-east-1", "amazonaws.eu"),
+        ("us-iso-east-1", "c2s.ic.gov"),
+        ("us-isob-east-1", "sc2s.sgov.gov"),
+    ],
+)
+def test_region_selects_the_domain_of_its_partition(monkeypatch, region, domain):
+    """This creates no client."""
+    monkeypatch.setattr(os, "environ", dict(ENVIRONMENT))
+    options = s3_settings.read_s3_settings({"region": region}).format_delta_options()
+    assert options["aws_endpoint"] == f"https://s3.{region}.{domain}"
+
+
+def test_endpoint_variable_with_credentials_is_refused_and_not_repeated(monkeypatch):
+    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", "http://user:Example@127.0.0.1:1")
+    with pytest.raises(OSError, match=r"must have the form https://HOST$"):
+        s3_settings.read_s3_settings({})
+
+
+def test_request_of_a_forked_process_fails_instead_of_hanging(endpoint):
+    read_table(url := format_url("parquet", endpoint))
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(StorageError, match="was forked"):
+        patch.setattr(os, "getpid", lambda: -1)
+        read_table(url)
 
 
 def test_archive_sends_the_checksum_that_object_lock_requires(proxy):

@@ -27,6 +27,7 @@ from fedauc.data.storage import base
 from fedauc.data.storage.base import StorageError
 from fedauc.data.storage.sources import scan_source
 from fedauc.data.tables import parquet_reading, reading
+from fedauc.data.tables.parquet_reading import ParquetReader
 from fedauc.data.tables.reading import Dataset
 from fedauc.errors import describe_error
 from fedauc.member import partition_cache
@@ -213,18 +214,12 @@ def test_unchanged_object_is_downloaded_once(
 
 
 @for_kinds(["s3"])
-def test_object_that_is_replaced_during_its_download_is_not_truncated(directory, proxy):
-    directory.objects.put("rows.csv", b"id\n1\n")
-
-    def replace_object(exchange):
-        if exchange.method == "HEAD":  # It has given the size of the old content.
-            directory.objects.put("rows.csv", b"id\n2\n3\n")
-            proxy.change_response = lambda item: item
-        return exchange
-
-    (file,) = scan_source(directory.source).files
-    proxy.change_response = replace_object
-    assert file.download().open().read() == b"id\n2\n3\n"
+def test_object_that_is_replaced_after_the_listing_is_not_truncated(directory):
+    for old_count, new_count in itertools.product([0, 1, 3], [1, 2, 4]):
+        directory.objects.put("rows.csv", b"1\n" * old_count)
+        (file,) = scan_source(directory.source).files
+        directory.objects.put("rows.csv", b"2\n" * new_count)
+        assert file.download().open().read() == b"2\n" * new_count
 
 
 @for_kinds(["s3"])
@@ -256,13 +251,29 @@ def test_columns_of_a_large_object_are_read_concurrently(directory, proxy, monke
             if request.method == "GET":
                 barrier.wait()
 
-    proxy.refuse_request, cpu_count = wait_for_other_column, pa.cpu_count()
-    pa.set_cpu_count(2)
-    try:
-        assert sum(map(len, table.read_batches(Selection(["id", "label"])))) == 100
-    finally:
-        pa.set_cpu_count(cpu_count)
+    proxy.refuse_request = wait_for_other_column
+    assert sum(map(len, table.read_batches(Selection(["id", "label"])))) == 100
     assert not barrier.broken
+
+
+@for_kinds(["s3"])
+@pytest.mark.parametrize("column_count", [2, 17, 40])
+def test_concurrent_columns_give_the_batches_of_a_download(directory, monkeypatch, column_count):
+    """A text column ends its batches with each row group, and a numeric one does not."""
+    monkeypatch.setattr(parquet_reading, "_MIN_THREADED_ROWS", 0)
+    generator = np.random.default_rng(column_count)
+    columns = list(map(pa.array, generator.integers(50, size=(column_count, 15_000))))
+    columns[::5] = [column.cast(pa.string()) for column in columns[::5]]
+    table = pa.table(columns, [f"c{index}" for index in range(column_count)])
+    pq.write_table(table, stream := pa.BufferOutputStream(), row_group_size=5000)
+    directory.objects.put("rows.parquet", stream.getvalue().to_pybytes())
+    (file,) = scan_source(directory.source).files
+    selection = Selection(generator.permutation(table.column_names).tolist())
+    actual, expected = (
+        [cells.to_pydict() for cells in ParquetReader(item).read_cells(selection, 1400)]
+        for item in (file, file.download())
+    )
+    assert actual == expected and list(actual[0]) == list(expected[0])
 
 
 @for_kinds(["s3"])
@@ -355,12 +366,23 @@ def test_checksum_identifies_the_content_despite_a_placeholder_etag(directory, p
 
 @for_kinds(["s3"])
 @pytest.mark.parametrize("name", ["rows.parquet", "000_0"])
-def test_key_with_an_empty_component_is_a_fault_of_that_object(directory, proxy, tmp_path, name):
+def test_key_with_an_empty_component_is_named_in_an_error(directory, proxy, tmp_path, name):
     bank = create_bank(tmp_path, directory, day_count=1)
     for key in (f"day=1/{name}", f"day=1/EMPTY/{name}"):  # SeaweedFS merges slashes.
         directory.write_file(key, bank.draw_table())
     proxy.change_response = lambda item: item._replace(body=item.body.replace(b"/EMPTY/", b"//"))
-    assert bank.run_job()["unreadable"] and bank.row_count == 2 * ROW_COUNT
+    with pytest.raises(StorageError, match=f"day=1//{name}"):
+        bank.run_job()
+
+
+@for_kinds(["s3"])
+def test_directory_marker_is_no_file(directory, proxy):
+    directory.write_file("day=1/a.parquet/part.parquet", create_rows(1))
+    for name in "", "day=1/", "day=1/a.parquet/", "day=2/":
+        directory.objects.put(f"{name}MARKER", b"")
+    proxy.change_response = lambda item: item._replace(body=item.body.replace(b"MARKER<", b"<"))
+    files = scan_source(directory.source)
+    assert (len(files.files), files.skipped_paths, files.errors) == (1, [], [])
 
 
 def allow_prefix(proxy, pattern):
@@ -445,7 +467,7 @@ def test_listing_has_all_pages_or_fails(directory, proxy):
 def test_missing_or_wrong_credentials_are_an_error(directory, monkeypatch, secret):
     directory.write_day(1, create_rows(1))
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", secret)
-    with pytest.raises(StorageError, match="SIGNATURE" if secret else "ACCESS_KEY is not set"):
+    with pytest.raises(StorageError, match="403 Forbidden" if secret else "ACCESS_KEY is not set"):
         scan_source(directory.source)
 
 

@@ -45,12 +45,9 @@ class SourceFile(ABC):
     @abstractmethod
     def open(self) -> pa.NativeFile: ...
 
-    def open_concurrent(self) -> pa.NativeFile:
-        """Like `open`, but several threads can read at once.
-
-        A read may raise `OSError` for a failure of the store, so repeat a failed one with `open`.
-        """
-        return self.open()
+    def count_read_streams(self) -> int:
+        """Return how many handles should read at once. Arrow serializes those of a Python file."""
+        return 1
 
     @abstractmethod
     def read_revision(self) -> Revision:

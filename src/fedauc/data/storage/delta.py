@@ -74,8 +74,14 @@ def _read_log(store: Store, directory: Path) -> tuple[pa.Table, dict[str, pa.Arr
         from deltalake import DeltaTable
     except ImportError:
         raise DataError("a Delta table needs `pip install 'fedauc[delta]'`", name) from None
+    log_directory = directory / LOG_DIRECTORY
+    log_names = store.read_tree(log_directory).list_names(log_directory) or ()
+    versions = [int(item[:20]) for item in log_names if re.fullmatch(r"[0-9]{20}\.json", item)]
     try:
         table = DeltaTable(store.format_uri(directory), storage_options=store.get_delta_options())
+        # deltalake does not verify the end of its own listing.
+        if table.version() < max(versions, default=0):
+            raise OSError(f"the listing ends at version {table.version()} of {max(versions)}")
         _check_features(table, name)
         actions, columns = pa.table(table.get_add_actions()), table.metadata().partition_columns
     except DataError:

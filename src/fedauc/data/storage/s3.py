@@ -4,42 +4,38 @@ An object's revision comes from the listing, and its checksum is its ETag, so ne
 download. Downloads stay in memory, because they hold columns that may have no consent.
 """
 
-import errno
 import hashlib
 import io
-import re
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache, partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 from urllib.parse import quote, urlsplit
 
+import obstore
 import pyarrow as pa
-from pyarrow import fs
-from xxhash import xxh32_hexdigest, xxh32_intdigest
+from obstore.exceptions import BaseError
+from xxhash import xxh32_intdigest
 
-from fedauc.data.storage import base, s3_settings
-from fedauc.data.storage.base import (
-    ListedTree,
-    Result,
-    Revision,
-    SourceFile,
-    StorageError,
-    Store,
-    Tree,
+from fedauc.data.storage import base
+from fedauc.data.storage.base import ListedTree, Revision, SourceFile, StorageError, Store, Tree
+from fedauc.data.storage.s3_client import check_process, create_client, list_objects
+from fedauc.data.storage.s3_settings import (
+    S3Settings,
+    read_s3_settings,
+    remove_credentials,
+    retry_request,
 )
-from fedauc.data.storage.s3_settings import S3Settings, remove_credentials
 
-# Arrow retries some of these failures, but only for 0.15 s. Its errors have no status code.
-_TRANSIENT_FAILURE = re.compile(
-    r"AWS Error (SLOW_DOWN|THROTTLING|NETWORK_CONNECTION|INTERNAL_FAILURE|SERVICE_UNAVAILABLE"
-    r"|REQUEST_TIMEOUT|UNKNOWN \(HTTP status (408|429|5\d\d)\))"
-)
-_ARROW_RETRY_COUNT = 2  # For each request. `send_requests` repeats a whole listing or upload.
+if TYPE_CHECKING:
+    from obstore import ObjectMeta
+
+_TRANSFER_TIMEOUT_SECONDS = 3600
+_UPLOAD_STREAM_COUNT = 4  # Each part of 5 MiB must arrive within the request timeout.
 _MIN_DIGEST_CHARACTER_COUNT = 6  # An MD5 has fewer distinct ones with a probability of 3e-13.
 _SAMPLED_ETAG_COUNT = 8
 _EMPTY_MD5 = hashlib.md5(usedforsecurity=False).hexdigest()
@@ -54,104 +50,85 @@ class S3Store(Store):
     _sampled_keys: list[str] = field(default_factory=list, compare=False, repr=False)
 
     def format_name(self, path: Path) -> str:
-        return f"s3://{self._format_key(path)}"
+        return f"s3://{self.bucket}{path}".rstrip("/")
 
     def format_uri(self, path: Path) -> str:
-        return f"s3://{quote(self._format_key(path))}"
+        return quote(self.format_name(path), safe=":/")
 
     def has_entry(self, path: Path) -> bool:
-        info = self.send_requests(lambda client: client.get_file_info(self._format_key(path)))
-        return bool(info.type != fs.FileType.NotFound)
+        return bool(self._find_object(path) or self._list_names(path))
 
     def list_metadata_names(self, directory: Path, source: Path) -> list[str] | None:
-        selector = fs.FileSelector(self._format_key(directory), allow_not_found=True)
-
-        def list_names(client: fs.S3FileSystem) -> list[str] | None:
-            try:
-                return [info.base_name for info in client.get_file_info(selector)] or None
-            except OSError as error:
-                if "ACCESS_DENIED" not in str(error):
-                    raise
-                # A policy may allow only the source's prefix.
-                if not all("=" in name for name in source.relative_to(directory.parent).parts):
-                    return None
-                reason = (
-                    f"the credentials may not list `{directory.name}`, so the source may be part "
-                    "of a table that keeps the files of deleted rows; allow that listing"
-                )
-                detail = f"{self.format_name(directory)}/: {remove_credentials(error)[:200]}"
-                raise StorageError(reason, f"s3://{self.bucket}", detail=detail) from None
-
-        return self.send_requests(list_names)
+        try:
+            return self._list_names(directory) or None
+        except StorageError as error:
+            if "<Code>AccessDenied<" not in str(error.__context__):
+                raise
+            # A policy may allow only the source's prefix.
+            if not all("=" in name for name in source.relative_to(directory.parent).parts):
+                return None
+            reason = (
+                f"the credentials may not list `{directory.name}`, so the source may be part "
+                "of a table that keeps the files of deleted rows; allow that listing"
+            )
+            detail = f"{self.format_name(directory)}/: AccessDenied"
+            raise StorageError(reason, f"s3://{self.bucket}", detail=detail) from None
 
     def read_tree(self, root: Path) -> Tree:
-        key = self._format_key(root)
-
-        def list_objects(client: fs.S3FileSystem) -> list[fs.FileInfo]:
-            try:
-                return list(client.get_file_info(fs.FileSelector(key, recursive=True)))
-            except FileNotFoundError:  # Also for status 404 on a later page.
-                if (info := client.get_file_info(key)).type == fs.FileType.Directory:
-                    raise OSError(f"the listing of {key!r} is incomplete") from None
-                return [info]
-
+        with self.use_client() as client:
+            batches = retry_request(lambda: list(list_objects(client, _format_key(root))))
+        objects = {Path("/", key): item for batch in batches for key, item in batch.items()}
+        if not objects and (found := self._find_object(root)):
+            objects = {root: found}
+        # obstore removes the slash that ends the key of a directory marker.
+        directories = {path.parent for path in objects}
+        directories.update(*(path.parents for path in set(directories)))
         files = {
-            _convert_to_path(info.path): self._create_object(info.path, info.size, info.mtime_ns)
-            for info in self.send_requests(list_objects)
-            if info.is_file
+            path: self.create_file(path, item["size"], _Version.from_metadata(item).mtime_ns)
+            for path, item in objects.items()
+            if item["size"] or (path.suffix and path not in directories)
         }
         return ListedTree(root, files, partial(self.list_metadata_names, source=root))
 
-    def create_file(self, path: Path, size: int, mtime_ns: int) -> SourceFile:
-        return self._create_object(self._format_key(path), size, mtime_ns)
+    def create_file(self, path: Path, size: int, mtime_ns: int) -> "S3Object":
+        endpoint, key = dict(self.url_options).get("endpoint", ""), _format_key(path)
+        revision = xxh32_intdigest(endpoint.encode()), size, mtime_ns, mtime_ns
+        if len(self._sampled_keys) < _SAMPLED_ETAG_COUNT:
+            self._sampled_keys.append(key)
+        return S3Object(self.format_name(path), self, key, revision)
 
     @contextmanager
     def replace_file(self, path: Path, is_durable: bool = True) -> Iterator[Path]:
-        def upload_content(client: fs.S3FileSystem) -> None:
-            # `fs.copy_files` drops the error of `close`. That completes the upload also after an
-            # exception, so one call writes the whole content.
-            with client.open_output_stream(self._format_key(path), compression=None) as stream:
-                stream.write(content)
-
         with TemporaryDirectory() as directory:
             yield (local_path := Path(directory, "upload"))
-            with pa.memory_map(str(local_path)) as file:
-                content = file.read_buffer()
-                self.send_requests(upload_content)
+            with self.use_client() as client:
+                client.put(_format_key(path), local_path, max_concurrency=_UPLOAD_STREAM_COUNT)
 
     @contextmanager
     def fetch_file(self, path: Path) -> Iterator[Path]:
-        item = self._create_object(self._format_key(path), 0, 0).read_content()
+        item = self.create_file(path, 0, 0).read_content()
         item.check_version()
         with TemporaryDirectory() as directory:
             (local_path := Path(directory, "download")).write_bytes(item.open().read())
             yield local_path
 
     def get_delta_options(self) -> dict[str, str]:
-        settings = s3_settings.read_s3_settings(dict(self.url_options))
-        retry_options = {
-            "max_retries": str(s3_settings.MAX_RETRY_COUNT),
-            "retry_timeout": f"{s3_settings.REQUEST_TIMEOUT_SECONDS}s",
-            "backoff_config.init_backoff": f"{s3_settings.MIN_BACKOFF_MILLISECONDS}ms",
-            "backoff_config.max_backoff": f"{s3_settings.MAX_BACKOFF_MILLISECONDS}ms",
-        }
-        return settings.format_store_options() | settings.format_client_options() | retry_options
+        return self._settings.format_delta_options()
 
-    def send_requests(self, send: Callable[[fs.S3FileSystem], Result]) -> Result:
-        """Retry `send`, and convert each error but that of an absent object to `StorageError`."""
-        settings = None
+    @contextmanager
+    def use_client(self) -> Iterator["obstore.store.S3Store"]:
+        """Convert each error but that of an absent object to `StorageError`."""
+        proxy_url = None
         try:
-            settings = s3_settings.read_s3_settings(dict(self.url_options))
-            return s3_settings.retry_request(
-                partial(send, _create_client(settings)),
-                lambda error: bool(_TRANSIENT_FAILURE.search(str(error))),
-            )
-        except FileNotFoundError:
-            raise
-        except (OSError, pa.ArrowException) as error:
+            check_process()
+            proxy_url = self._settings.proxy_url
+            yield create_client(self._settings, self.bucket, None, _TRANSFER_TIMEOUT_SECONDS)
+        except FileNotFoundError as error:
+            raise FileNotFoundError(remove_credentials(error)) from None
+        except (OSError, ValueError, BaseError) as error:
             detail = remove_credentials(error)[:400]
-            if settings and settings.proxy_url:
-                detail += f"; the request went to the proxy {urlsplit(settings.proxy_url).hostname}"
+            if proxy_url:
+                detail += f"; the request went to the proxy {urlsplit(proxy_url).hostname}"
             reason = "a request to the store failed"
             raise StorageError(reason, f"s3://{self.bucket}", detail=detail) from None
 
@@ -186,27 +163,31 @@ class S3Store(Store):
                 return etags.pop()
         return None
 
-    def _create_object(self, key: str, size: int, mtime_ns: int) -> "S3Object":
-        endpoint = dict(self.url_options).get("endpoint", "")
-        revision = xxh32_intdigest(endpoint.encode()), size, mtime_ns, mtime_ns
-        if len(self._sampled_keys) < _SAMPLED_ETAG_COUNT:
-            self._sampled_keys.append(key)
-        return S3Object(f"s3://{key}", self, key, revision)
+    @cached_property
+    def _settings(self) -> S3Settings:
+        return read_s3_settings(dict(self.url_options))
 
-    def _format_key(self, path: Path) -> str:
-        return f"{self.bucket}{path}".rstrip("/")
+    def _find_object(self, path: Path) -> "ObjectMeta | None":
+        with suppress(FileNotFoundError), self.use_client() as client:
+            return client.head(_format_key(path)) if path.name else None
+        return None
+
+    def _list_names(self, directory: Path) -> list[str]:
+        with self.use_client() as client:
+            listing = client.list_with_delimiter(_format_key(directory))
+        keys = [*listing["common_prefixes"], *(item["path"] for item in listing["objects"])]
+        return [key.rpartition("/")[2] for key in keys if key != _format_key(directory)]
 
 
 class _Version(NamedTuple):
     etag: str
     size: int
-    modification_time: bytes | None
+    mtime_ns: int
 
     @classmethod
-    def from_file(cls, file: pa.NativeFile) -> "_Version":
-        headers = file.metadata()
-        etag = headers.get("ETag", b"").decode().strip('"')
-        return cls(etag, file.size(), headers.get("Last-Modified"))
+    def from_metadata(cls, item: "ObjectMeta") -> "_Version":
+        mtime_ns = round(item["last_modified"].timestamp() * 1e6) * 1000
+        return cls((item["e_tag"] or "").strip('"'), item["size"], mtime_ns)
 
     @property
     def has_digest(self) -> bool:
@@ -220,7 +201,7 @@ class S3Object(SourceFile):
     has_computed_checksum = False
 
     store: S3Store
-    key: str  # With the bucket.
+    key: str
     revision: Revision
     version: _Version | None = None  # The pinned one.
     content: pa.Buffer | None = field(default=None, compare=False, repr=False)  # Of `version`.
@@ -228,11 +209,10 @@ class S3Object(SourceFile):
     def open(self) -> pa.NativeFile:
         if self.content is not None:
             return pa.BufferReader(self.content)
-        return pa.PythonFile(_RangeReader(self.store, self._open_object()), "r")
+        return pa.PythonFile(_RangeReader(self, (self.version or self.read_version()).size), "r")
 
-    def open_concurrent(self) -> pa.NativeFile:
-        """Arrow serializes the reads of a `PythonFile`."""
-        return self._open_object() if self.content is None else self.open()
+    def count_read_streams(self) -> int:
+        return base.DOWNLOAD_THREAD_COUNT if self.content is None else 1
 
     def read_revision(self) -> Revision:
         return self.revision
@@ -265,34 +245,31 @@ class S3Object(SourceFile):
 
     def read_content(self) -> "S3Object":
         """Return this object pinned, and with its content unless it has changed since."""
-        with self._open_object() as file:
-            item = replace(self, version=self.version or _Version.from_file(file))
-            if item.version != (version := _Version.from_file(file)):
-                return item
-            content = _RangeReader(self.store, file).read_buffer(version.size)
-        # The size and the content come from two requests, so they may be of two versions.
-        # Most ETags are the content's MD5, which saves a third request.
-        is_whole = hashlib.md5(content, usedforsecurity=False).hexdigest() == version.etag
-        return replace(item, content=content) if is_whole or item.has_pinned_version() else item
+        item = self if self.version or self.revision[1] else self.pin_version()
+        if not (size := item.version.size if item.version else item.revision[1]):
+            return item
+        version, content = item.read_range(0, size)
+        item = replace(item, version=item.version or version)
+        is_whole = version == item.version and len(content) == version.size
+        return replace(item, content=content) if is_whole else item
 
-    def _open_object(self) -> pa.NativeFile:
-        if "//" in self.key:  # Arrow cannot name such an object.
-            raise OSError(errno.EINVAL, "its key has `//`; copy it to a key with single slashes")
-        return self.store.send_requests(lambda client: client.open_input_file(self.key))
+    def read_range(self, start: int, end: int) -> tuple[_Version, pa.Buffer]:
+        """obstore requires status 206 for a range, so a gateway's error page is no content."""
+        with self.store.use_client() as client:
+            response = client.get(self.key, options={"range": (start, end)})
+            return _Version.from_metadata(response.meta), pa.py_buffer(response.bytes())
 
     def read_version(self) -> _Version:
-        with self._open_object() as file:
-            return _Version.from_file(file)
+        with self.store.use_client() as client:
+            return _Version.from_metadata(client.head(self.key))
 
     def _get_revision_time(self) -> float:
         return self.store.creation_time
 
 
 class _RangeReader(io.RawIOBase):
-    """Retries each range, and keeps a failure of the store apart from a fault of the file."""
-
-    def __init__(self, store: S3Store, file: pa.NativeFile) -> None:
-        self._store, self._file = store, file
+    def __init__(self, item: S3Object, size: int) -> None:
+        self._item, self._size, self._position = item, size, 0
 
     def readable(self) -> bool:
         return True
@@ -301,30 +278,19 @@ class _RangeReader(io.RawIOBase):
         return True
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        return int(self._file.seek(offset, whence))
+        self._position = offset + (0, self._position, self._size)[whence]
+        return self._position
 
     def read(self, size: int = -1) -> bytes:
-        return bytes(self.read_buffer(size if size >= 0 else None))
+        return bytes(self.read_buffer(size))
 
-    def read_buffer(self, size: int | None) -> pa.Buffer:
-        return self._store.send_requests(lambda _: self._file.read_buffer(size))
-
-
-@lru_cache(maxsize=16)
-def _create_client(settings: S3Settings) -> fs.S3FileSystem:
-    credentials = dict(settings.credentials)
-    return fs.S3FileSystem(
-        access_key=credentials["access_key_id"],
-        secret_key=credentials["secret_access_key"],
-        session_token=credentials.get("session_token"),
-        region=settings.region,
-        endpoint_override=settings.endpoint,
-        proxy_options=settings.proxy_url,
-        tls_ca_file_path=settings.authority_path,
-        request_timeout=s3_settings.REQUEST_TIMEOUT_SECONDS,
-        connect_timeout=s3_settings.CONNECT_TIMEOUT_SECONDS,
-        retry_strategy=fs.AwsDefaultS3RetryStrategy(max_attempts=_ARROW_RETRY_COUNT),
-    )
+    def read_buffer(self, size: int) -> pa.Buffer:
+        """Arrow prefers this method to `read`."""
+        start, end = self._position, self._size
+        end = min(start + size, end) if size >= 0 else end
+        content = self._item.read_range(start, end)[1] if start < end else pa.py_buffer(b"")
+        self._position += len(content)
+        return content
 
 
 @lru_cache(maxsize=1 << 16)
@@ -333,10 +299,5 @@ def _read_magic(item: S3Object) -> bytes:
     return SourceFile.read_magic(item)
 
 
-def _convert_to_path(key: str) -> Path:
-    """`key` starts with the bucket. `Path` drops empty components, which two keys may differ in."""
-    path = Path("/", *(names := key.split("/")[1:]))
-    if path.parts[1:] == tuple(names):
-        return path
-    stem, dot, suffixes = path.name.partition(".")
-    return path.with_name(f"{stem and f'{stem}-{xxh32_hexdigest(key.encode())}'}{dot}{suffixes}")
+def _format_key(path: Path) -> str:
+    return str(path).lstrip("/")

@@ -1,7 +1,7 @@
-"""Every S3 client gets its endpoint, proxy, authority, credentials and retries from `S3Settings`.
+"""Every S3 request gets its endpoint, proxy, authority, credentials and retries from `S3Settings`.
 
-Arrow reads and writes tables, deltalake reads Delta logs, and obstore serves the archive. The last
-two also read the environment, so each option that selects a store or a route is set explicitly.
+deltalake reads Delta logs, and obstore sends all other requests. Both wrap `object_store`, which
+also reads the environment, so each option that selects a store or a route is set explicitly.
 
 A URL appears in records and logs, so it may hold no credentials, and no error here repeats it. No
 library looks for other credentials, so `remove_credentials` knows all that an error can hold.
@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
 from urllib.parse import parse_qsl, urlsplit
 
-from fedauc.proxy_variables import find_environment_proxy
+from fedauc.proxy_variables import find_environment_proxy, list_proxy_secrets
 
 Result = TypeVar("Result")
 
@@ -29,6 +29,15 @@ CREDENTIAL_VARIABLES = {
 ENDPOINT_VARIABLES = "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"
 REGION_VARIABLES = "AWS_REGION", "AWS_DEFAULT_REGION"
 DEFAULT_REGION = "us-east-1"
+# By the prefix of a region's name, for Amazon's partitions with a domain other than amazonaws.com.
+_AMAZON_DOMAINS = {
+    "cn": "amazonaws.com.cn",
+    "eusc-de": "amazonaws.eu",
+    "eu-isoe": "cloud.adc-e.uk",
+    "us-iso": "c2s.ic.gov",
+    "us-isob": "sc2s.sgov.gov",
+    "us-isof": "csp.hci.ic.gov",
+}
 CONNECT_TIMEOUT_SECONDS = 10
 REQUEST_TIMEOUT_SECONDS = 60  # Also the time after which no retry starts.
 MAX_RETRY_COUNT = 6
@@ -46,18 +55,18 @@ class S3Url(NamedTuple):
 
 @dataclass(frozen=True)
 class S3Settings:
-    endpoint: str | None  # None selects Amazon S3.
+    endpoint: str
     region: str
     authority_path: str | None  # None selects the system's authorities.
+    backoff_milliseconds: tuple[int, int]  # The minimum and the maximum.
     proxy_url: str | None = field(repr=False)
     credentials: tuple[tuple[str, str], ...] = field(repr=False)
 
     def format_store_options(self) -> dict[str, str]:
         """Return the options of `object_store`, the library below obstore and deltalake."""
-        endpoint = self.endpoint or _format_amazon_endpoint(self.region)
         return {
-            "aws_endpoint": endpoint,
-            "aws_endpoint_url_s3": endpoint,
+            "aws_endpoint": self.endpoint,
+            "aws_endpoint_url_s3": self.endpoint,
             "aws_region": self.region,
             "aws_virtual_hosted_style_request": "false",
             "aws_s3_express": "false",
@@ -74,9 +83,18 @@ class S3Settings:
             "connect_timeout": f"{CONNECT_TIMEOUT_SECONDS}s",
             "timeout": f"{REQUEST_TIMEOUT_SECONDS}s",
             # Only a proxy that excludes every host makes it ignore the proxy variables.
-            "proxy_url": self.proxy_url or self.endpoint or _format_amazon_endpoint(self.region),
+            "proxy_url": self.proxy_url or self.endpoint,
             "proxy_excludes": "" if self.proxy_url else "*,0.0.0.0/0,::/0",
         }
+
+    def format_delta_options(self) -> dict[str, str]:
+        retry_options = {
+            "max_retries": str(MAX_RETRY_COUNT),
+            "retry_timeout": f"{REQUEST_TIMEOUT_SECONDS}s",
+            "backoff_config.init_backoff": f"{self.backoff_milliseconds[0]}ms",
+            "backoff_config.max_backoff": f"{self.backoff_milliseconds[1]}ms",
+        }
+        return self.format_store_options() | self.format_client_options() | retry_options
 
 
 def parse_s3_url(text: str) -> S3Url:
@@ -115,26 +133,28 @@ def read_s3_settings(url_options: Mapping[str, str]) -> S3Settings:
     """`url_options` take precedence over the environment."""
     endpoint = url_options.get("endpoint") or _read_first_variable(ENDPOINT_VARIABLES)
     region = url_options.get("region") or _read_first_variable(REGION_VARIABLES) or DEFAULT_REGION
-    url = urlsplit(endpoint or _format_amazon_endpoint(region))
-    if url.scheme not in ("http", "https") or not url.hostname:
+    domain = _AMAZON_DOMAINS.get(region.rsplit("-", 2)[0], "amazonaws.com")
+    url = urlsplit(endpoint := endpoint or f"https://s3.{region}.{domain}")
+    if url.scheme not in ("http", "https") or not url.hostname or "@" in endpoint:
         raise OSError(f"{' or '.join(ENDPOINT_VARIABLES)} must have the form https://HOST")
     return S3Settings(
         endpoint,
         region,
         os.environ.get("SSL_CERT_FILE") or None,
+        (MIN_BACKOFF_MILLISECONDS, MAX_BACKOFF_MILLISECONDS),
         find_environment_proxy(url.hostname, url.scheme),
         tuple(read_credentials().items()),
     )
 
 
-def retry_request(send: Callable[[], Result], is_transient: Callable[[OSError], bool]) -> Result:
-    """Apply the backoff of `object_store` to a failure that the client library does not retry."""
+def retry_request(send: Callable[[], Result]) -> Result:
+    """Apply the backoff of `object_store` to `BlockingIOError`."""
     deadline, delay = time.monotonic() + REQUEST_TIMEOUT_SECONDS, float(MIN_BACKOFF_MILLISECONDS)
     for _ in range(MAX_RETRY_COUNT):
         try:
             return send()
-        except OSError as error:
-            if not is_transient(error) or time.monotonic() > deadline:
+        except BlockingIOError:
+            if time.monotonic() > deadline:
                 raise
         time.sleep(delay / 1000)
         delay = min(random.uniform(MIN_BACKOFF_MILLISECONDS, 2 * delay), MAX_BACKOFF_MILLISECONDS)
@@ -144,15 +164,12 @@ def retry_request(send: Callable[[], Result], is_transient: Callable[[OSError], 
 def remove_credentials(error: BaseException) -> str:
     """Return the error's text in one line. A server's response can repeat the credentials."""
     text = re.sub(r"\x1b\[[0-9;]*m", "", str(error))  # deltalake colours its messages.
-    text = " ".join(text.partition("\n\nDebug source")[0].split())
     for variable in CREDENTIAL_VARIABLES.values():
         text = text.replace(os.environ.get(variable) or variable, variable)
-    return text
+    for secret in list_proxy_secrets():
+        text = text.replace(secret, "***")
+    return " ".join(text.partition("\n\nDebug source")[0].split())
 
 
 def _read_first_variable(names: tuple[str, ...]) -> str | None:
     return next(filter(None, map(os.environ.get, names)), None)
-
-
-def _format_amazon_endpoint(region: str) -> str:
-    return f"https://s3.{region}.amazonaws.com"

@@ -2,8 +2,7 @@
 
 import math
 from bisect import bisect_right
-from collections.abc import Callable, Collection, Iterator, Sequence
-from functools import partial
+from collections.abc import Collection, Iterator, Sequence
 from itertools import accumulate
 
 import pyarrow as pa
@@ -13,6 +12,7 @@ import pyarrow.parquet as pq
 from fedauc.data.batches.selection import Selection
 from fedauc.data.errors import DataError
 from fedauc.data.storage.base import SourceFile
+from fedauc.data.threads import open_generator_executor
 
 _MIN_DICTIONARY_GROUP_ROWS = 4096
 _MIN_THREADED_ROWS = 200_000  # A smaller file takes under 50 ms on one thread.
@@ -126,45 +126,35 @@ class ParquetReader:
         int96_unit: str = "ns",
         first_row: int = 0,
     ) -> Iterator[pa.RecordBatch]:
-        """After an error, resume with `open`, which retries a range or raises the right error."""
-        read_rows = partial(self._read_rows, names, batch_row_count, dictionary_columns, int96_unit)
-        try:
-            for cells in read_rows(self._file.open_concurrent, first_row):
-                first_row += len(cells)
-                yield cells
-        except (OSError, pa.ArrowException):
-            yield from read_rows(self._file.open, first_row)
-
-    def _read_rows(
-        self,
-        names: Sequence[str],
-        batch_row_count: int,
-        dictionary_columns: Collection[str],
-        int96_unit: str,
-        open_file: Callable[[], pa.NativeFile],
-        first_row: int,
-    ) -> Iterator[pa.RecordBatch]:
+        """A remote file gets a handle for each group of columns, so that requests overlap."""
         buffer_bytes = self._file.buffer_bytes // math.ceil(len(names) / _BUFFERED_COLUMN_COUNT)
-        with (
-            open_file() as source,
-            pq.ParquetFile(
-                source,
-                metadata=self.metadata,
-                read_dictionary=dictionary_columns,
-                buffer_size=buffer_bytes,
-                pre_buffer=False,
-                coerce_int96_timestamp_unit=int96_unit,
-                page_checksum_verification=True,
-            ) as file,
-        ):
-            is_large = self.metadata.num_rows >= _MIN_THREADED_ROWS
-            first_group = bisect_right(self._group_starts, first_row) - 1 if first_row else 0
-            groups = range(first_group, self.metadata.num_row_groups)
-            skipped_count = first_row - self._group_starts[first_group]
-            for cells in file.iter_batches(batch_row_count, groups, names, use_threads=is_large):
-                if skipped_count < len(cells):
-                    yield cells[skipped_count:] if skipped_count > 0 else cells
-                skipped_count -= len(cells)
+        is_large = self.metadata.num_rows >= _MIN_THREADED_ROWS
+        width = math.ceil(len(names) / (self._file.count_read_streams() if is_large else 1))
+        first_group = bisect_right(self._group_starts, first_row) - 1 if first_row else 0
+
+        def read_group(group_names: Sequence[str]) -> Iterator[pa.RecordBatch]:
+            with (
+                self._file.open() as source,
+                pq.ParquetFile(
+                    source,
+                    metadata=self.metadata,
+                    read_dictionary=dictionary_columns,
+                    buffer_size=buffer_bytes,
+                    pre_buffer=False,
+                    coerce_int96_timestamp_unit=int96_unit,
+                    page_checksum_verification=True,
+                ) as file,
+            ):
+                groups = range(first_group, self.metadata.num_row_groups)
+                has_threads = is_large and width == len(names)
+                skipped_count = first_row - self._group_starts[first_group]
+                for cells in file.iter_batches(batch_row_count, groups, group_names, has_threads):
+                    if skipped_count < len(cells):
+                        yield cells[skipped_count:] if skipped_count > 0 else cells
+                    skipped_count -= len(cells)
+
+        readers = [read_group(names[i : i + width]) for i in range(0, len(names), width)]
+        return _join_columns(readers) if len(readers) > 1 else readers[0]
 
     def _is_text(self, name: str) -> bool:
         return self.schema.field(name).type.id in _TEXT_TYPE_IDS
@@ -186,6 +176,19 @@ class ParquetReader:
             reason = "no timestamp type holds both nanoseconds and years outside 1678 to 2261"
             raise DataError(reason, self._path, column=name)
         return "ns" if has_nanoseconds else "us"
+
+
+def _join_columns(readers: Sequence[Iterator[pa.RecordBatch]]) -> Iterator[pa.RecordBatch]:
+    """Advance each reader on its own thread. Their batches may end at different rows."""
+    parts = [pa.record_batch({})] * len(readers)
+    with open_generator_executor(len(readers), "download") as executor:
+        while True:
+            parts = list(executor.map(lambda part, rest: part or next(rest, part), parts, readers))
+            if not (row_count := min(map(len, parts))):
+                return
+            columns = [column[:row_count] for part in parts for column in part.columns]
+            yield pa.record_batch(columns, pa.schema(x for part in parts for x in part.schema))
+            parts = [part[row_count:] for part in parts]
 
 
 def _find_duration_columns(schema: pa.Schema) -> set[str]:
