@@ -1,5 +1,6 @@
 import pytest
 
+from fedauc.rounds.state.records import RoundRepeated, decode_record
 from fedauc.transport.link_rate import LinkRate
 from testing.deterministic.overload import (
     UPLOAD_BYTES,
@@ -47,5 +48,11 @@ def test_new_epoch_does_not_wait_for_the_uploads_of_the_previous_one():
     ends = [member._ends[system.leader.replica_id] for member in system.members]
     initial_bytes = sum(end.sent_bytes for end in ends)
     system.cluster.stop_replica(helper_id)
-    assert len(system.wait_for_version(4)[-1].updates) == 300
+    entries = system.cluster.checker.committed
+    entry_count = len(entries)
+    # The round ends with a version or, if screening keeps its sum closed, with a repetition.
+    system.scheduler.run_until(lambda: len(entries) > entry_count, "the round's record", 3e3)
+    record = decode_record(entries[entry_count].data)
+    version = record.attempt if isinstance(record, RoundRepeated) else record
+    assert (version.version, len(version.updates)) == (4, 300)
     assert sum(end.sent_bytes for end in ends) - initial_bytes < 1.75 * 300 * UPLOAD_BYTES
