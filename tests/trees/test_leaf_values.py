@@ -58,5 +58,19 @@ def test_leaves_that_no_step_row_matches_share_one_step(seed):
 @pytest.mark.parametrize("seed", range(3))
 def test_steps_converge_although_the_covariances_miss_an_overlap(seed):
     """A synthetic row breaks the equality of copied columns, so their leaves seem independent."""
-    changes = measure_changes(seed, copy_count=10, round_count=14)
-    assert changes[-4:].max() < 2 * MAX_NEWTON_STEP
+    changes = measure_changes(seed, copy_count=10, round_count=24)
+    assert changes[-4:].max() < MAX_NEWTON_STEP
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_noise_in_the_leaves_alone_cannot_multiply_the_steps(seed):
+    (class_rows, class_scores), generator = draw_classes(seed), np.random.default_rng(seed)
+    rounds, deviations = islice(run_boosting(RULE_FEATURES, class_rows, class_scores), 4, 18), []
+    for previous, (request, means, growth, _) in pairwise(rounds):
+        means[:, : request.leaf_count] *= generator.lognormal(0, 0.5, (2, request.leaf_count))
+        step_rows = [create_scored_rows(rows, previous.ensemble) for rows in class_rows]
+        attacked = apply_sums(previous.growth.state, request, step_rows, means, ROW_COUNTS)
+        rules = growth.increment, attacked.increment
+        deviations.append([(x.nodes.match_rows(step_rows[1].bins) @ x.values).std() for x in rules])
+    honest_total, attacked_total = np.sum(deviations, axis=0)
+    assert attacked_total < 1.6 * honest_total

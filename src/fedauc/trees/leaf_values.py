@@ -42,6 +42,7 @@ STEP_ROW_COUNT = 6000  # The most step rows in the covariances.
 # In typical weights of a step row: that of a synthetic row, and the share that raking ignores.
 SYNTHETIC_WEIGHT, RAKING_PRIOR = 0.3, 0.1
 RAKING_ITERATION_COUNT, MAX_SOLVER_ITERATION_COUNT = 5, 30
+MAX_PROPOSAL_RATIO = 1.25
 STEP_RECOVERY = 1.2  # Per round.
 SOLVER_TOLERANCE = 1e-4  # Of the squared norm of the remaining residuals.
 
@@ -95,6 +96,17 @@ def adapt_step_factor(step_factor: float, request: RoundRequest, sums: OpenedSum
     residuals, masses = (array[: request.leaf_count] for array in sums[:2])
     remaining_share = values @ residuals / (values**2 @ (masses.clip(0) + sums.ridge) + 1e-9)
     return min(float(step_factor * STEP_RECOVERY / (1 - min(remaining_share, 0)) ** 2), 1.0)
+
+
+def limit_leaf_residuals(request: RoundRequest, sums: OpenedSums) -> None:
+    """Clip each leaf's residual in place, to the sign and about the size of its proposed value.
+
+    A rule then needs two sums to agree. Noise in the leaves alone is too small for any screen, but
+    its effect on a score would grow with their count.
+    """
+    residuals, masses = (array[: request.leaf_count] for array in sums[:2])
+    limits = MAX_PROPOSAL_RATIO * (masses.clip(0) + sums.ridge) * request.proposed_values
+    residuals.clip(limits.clip(max=0), limits.clip(0), out=residuals)
 
 
 def match_leaves(

@@ -51,7 +51,7 @@ def grow_nodes(
     steps = compute_newton_steps(residuals, masses, sums.ridge)
     gains *= np.sqrt((values / (rates.learning_rate * steps + 1e-12)).clip(0, 1))
     # A repeated leaf has the priority 0, because the queue already has it.
-    leaves.priorities[:] = gains * (residuals * leaves.proposed_values * leaves.priorities > 0)
+    leaves.priorities[:] = gains * (leaves.priorities > 0)
     leaves.shares[:] = masses.clip(0) / sums.total_mass
     leaves.proposed_values[:] = (1 - rates.learning_rate) * steps
     repeated = leaves.select_nodes(

@@ -6,7 +6,7 @@ validation data, which cannot resolve the late gains. See journal/decisions/one-
 
 from fedauc.training.leader.stopping import MIN_WAITING_ROUND_COUNT, Schedule, StoppingRule
 
-WINDOW_SIZE, MIN_GAIN = 4, 0.0003
+WINDOW_SIZE, MIN_GAIN = 4, 0.00005
 MIN_PROVEN_GAIN = 0.008  # With a smaller total, the validation rows must confirm the rules.
 # A split needs a member's rows in one round, and its rule's value needs them in the next.
 SLOW_MEMBER_ROUND_COUNT = 12
