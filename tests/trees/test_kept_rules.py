@@ -18,6 +18,7 @@ CODE_COUNT, RULE_COUNT = 500, 300
 MERCHANT = FeatureInputs(lookup_input=1, lookup_size=CODE_COUNT)
 AMOUNT = NumericColumn(0, NO_INPUT, np.linspace(-2, 2, 50, dtype=np.float32).tobytes())
 NAMES = "frequency", "rate"
+ROWS = np.c_[np.linspace(-2, 2, 1000), np.zeros(1000)].astype(np.float32)
 
 
 def create_list_column(codes):
@@ -45,7 +46,7 @@ def keep_rules(parent, parent_edges, columns, level_edges):
     """The first of `columns` is a digit column."""
     grower = decode_state(start_growth((), [np.zeros((1, 1), np.float32)] * 2, 0).state)
     grower = replace(grower, level_edges=level_edges, is_splittable=np.arange(len(columns)) > 0)
-    rule_map, carried_columns = map_rules(parent, parent_edges, columns, grower)
+    rule_map, carried_columns = map_rules(parent, parent_edges, columns, grower, [ROWS, ROWS])
     first = Ensemble(1.0, (*columns, *carried_columns))
     return join_ensembles([first, rule_map.create_increment(parent)])
 
@@ -78,12 +79,15 @@ def test_rules_follow_new_counts_and_new_positions_of_listed_values(seed):
     np.testing.assert_allclose(compute_scores(actual, codes), compute_scores(expected, codes), 1e-5)
 
 
-def test_only_the_rules_with_the_largest_values_are_kept(monkeypatch):
-    monkeypatch.setattr(kept_rules, "MAX_KEPT_RULE_COUNT", 100)
-    columns = [AMOUNT, create_list_column([3, 4])]
-    parent = draw_parent(np.random.default_rng(0), columns)
-    kept = keep_rules(parent, {}, [AMOUNT, *columns], {})
-    assert sorted(abs(kept.values)) == sorted(np.float32(0.9) * abs(parent.values))[-100:]
+def test_only_the_rules_that_move_the_scores_most_are_kept(monkeypatch):
+    monkeypatch.setattr(kept_rules, "MAX_KEPT_RULE_COUNT", 2)
+    last_bins, values = np.c_[[25, 25, 1, 255, 1]], np.float32([0.1, 0.5, 0.6, 3, -3])
+    masks = pack_masks(np.arange(BIN_COUNT) <= last_bins)
+    parent = Ensemble(
+        1.0, (AMOUNT,), Nodes.from_depths(np.ones(5, int), np.zeros(5), masks), values
+    )
+    kept = keep_rules(parent, {}, [AMOUNT, AMOUNT], {})
+    assert kept.values == pytest.approx(0.9 * values[[1, 4]])
 
 
 def test_counted_column_needs_its_edges():

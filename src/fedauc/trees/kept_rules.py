@@ -13,12 +13,14 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.algorithms.model import FloatArray
 from fedauc.trees.columns import BIN_COUNT, CategoryColumn, Column, NumericColumn
 from fedauc.trees.ensemble import Ensemble
 from fedauc.trees.nodes import Nodes, pack_masks, unpack_masks
 from fedauc.trees.state import GrowerState, LevelEdges, compute_checksum
 
-MAX_KEPT_RULE_COUNT = 16_384
+MAX_KEPT_RULE_COUNT = 24_576
+SAMPLED_ROW_COUNT = 2048  # Per class.
 VALUE_FACTOR = 0.9  # A half-life of 6.6 jobs.
 
 
@@ -54,6 +56,7 @@ def map_rules(
     parent_edges: LevelEdges,
     columns: Sequence[Column],
     grower: GrowerState,
+    step_rows: Sequence[FloatArray],
 ) -> tuple[RuleMap, tuple[Column, ...]]:
     """Also return the parent's columns that `columns` lack. The map expects them to be appended.
 
@@ -70,10 +73,27 @@ def map_rules(
         all_columns += [column] * (index == len(all_columns))
         column_indexes.append(index)
         source_bins.append(_find_source_bins(column, all_columns[index]))
-    is_kept = np.zeros(len(parent.values), np.bool_)
-    is_kept[np.argsort(-abs(parent.values), kind="stable")[:MAX_KEPT_RULE_COUNT]] = True
+    is_kept = np.ones(len(parent.values), np.bool_)
+    if len(is_kept) > MAX_KEPT_RULE_COUNT:
+        order = np.argsort(-_estimate_variances(parent, step_rows), kind="stable")
+        is_kept[order[MAX_KEPT_RULE_COUNT:]] = False
     arrays = np.array(column_indexes, np.int16), np.array(source_bins, np.uint8)
     return RuleMap(is_kept, *arrays, VALUE_FACTOR), tuple(all_columns[len(columns) :])
+
+
+def _estimate_variances(rules: Ensemble, class_rows: Sequence[FloatArray]) -> NDArray[np.float64]:
+    """Return the variance that each rule adds to the scores, with equal weights of both classes.
+
+    A rule that no sampled row matches counts half of a row, because members may hold its pattern.
+    """
+    from fedauc.trees import kernels
+
+    shares = np.zeros(len(rules.values))
+    for rows in class_rows:
+        bins = rules.bin_table.compute_bins(rows[:: len(rows) // SAMPLED_ROW_COUNT + 1])
+        matches = kernels.match_blocks(rules.nodes.condition_table, bins, np.arange(len(bins)))
+        shares += (np.bitwise_count(matches).sum(axis=(0, 2)) + 0.5) / (len(bins) + 1) / 2
+    return np.asarray(rules.values**2 * shares * (1 - shares))
 
 
 def _is_counted(column: Column) -> bool:

@@ -84,8 +84,9 @@ class Nodes:
         return columns, masks
 
     def select_nodes(self, indexes: NDArray[np.integer] | NDArray[np.bool_]) -> Self:
-        columns, masks = self.pad_conditions()
-        return self.from_padded(columns[indexes], masks[indexes])
+        starts, depths = self.starts[:-1][indexes], self.get_depths()[indexes]
+        conditions = np.arange(depths.sum()) + (starts + depths - depths.cumsum()).repeat(depths)
+        return self.from_depths(depths, self.columns[conditions], self.masks[conditions])
 
     def unpack_masks(self) -> NDArray[np.bool_]:
         return unpack_masks(self.masks)

@@ -43,7 +43,7 @@ def merge_equal_rules(ensemble: Ensemble) -> Ensemble:
     columns, masks = ensemble.nodes.pad_conditions()
     order = columns.argsort(axis=1)
     keys = np.concatenate([columns[..., None].view(np.uint8), masks], axis=2)
-    keys = np.take_along_axis(keys, order[..., None], axis=1)
+    keys = keys[np.arange(len(keys))[:, None], order]
     first_indexes: dict[bytes, int] = {}
     indexes = [first_indexes.setdefault(key.tobytes(), index) for index, key in enumerate(keys)]
     values = np.bincount(np.array(indexes, np.intp), ensemble.values, len(indexes))

@@ -13,7 +13,7 @@ SLOW_MEMBER_ROUND_COUNT = 12
 PROMPT_RULE = StoppingRule(0, WINDOW_SIZE, MIN_GAIN)
 # A stage that keeps the network and the rules only follows one day's drift. Its search needs these
 # rounds to find that drift, and a larger gain shows a change that deserves more of them.
-WARM_START_RULE = StoppingRule(14, WINDOW_SIZE, 0.002)
+WARM_START_RULE = StoppingRule(10, WINDOW_SIZE, 0.004)
 WAITING_RULE = StoppingRule(SLOW_MEMBER_ROUND_COUNT, 1, float("inf"))
 
 

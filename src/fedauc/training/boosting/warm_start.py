@@ -5,6 +5,7 @@ So the rows that enter sums get their scores from the job's own counts, which om
 See journal/decisions/kept-rules.md.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -71,14 +72,18 @@ def create_validation(model: Model, rows: CoordinatorRows, weights: FloatArray) 
 
 
 def add_kept_rules(
-    increment: Increment, earlier: Increments, plan: TrainingPlan, growth: bytes
+    increment: Increment,
+    earlier: Increments,
+    plan: TrainingPlan,
+    growth: bytes,
+    step_rows: Sequence[FloatArray],
 ) -> tuple[Increment, bytes]:
     """`increment` adds the job's last columns. `growth` is the grower's state. Return both anew."""
     if (parent := decode_parent(plan)) is None:
         return increment, growth
     added, grower = decode_ensemble(increment.ensemble), decode_state(growth)
     columns = join_increments(earlier).columns + added.columns
-    rule_map, carried_columns = map_rules(*parent, columns, grower)
+    rule_map, carried_columns = map_rules(*parent, columns, grower, step_rows)
     queue_kept_rules(grower, rule_map.create_increment(parent.ensemble))
     ensemble = Ensemble(added.network_weight, added.columns + carried_columns)
     fields = plan.parent_ensemble, encode_value(rule_map)
