@@ -67,7 +67,8 @@ A response has the object's ETag and size, so a download needs no HEAD request a
 
 ## Wrong guesses
 
-- The change was expected to remove 150 lines. The verification, the markers and the column groups take back what Arrow's wrapper cost.
+- The change was expected to remove 150 lines. The verification, the markers and the column groups take back what Arrow's wrapper cost,
+  so the S3 code has about the same size.
 - obstore was expected to refuse an invalid page. It has Arrow's fault, but its `offset` allows a check.
 
 No request reached Amazon. The domains of its partitions are those in the AWS SDK that Arrow 27 contains.

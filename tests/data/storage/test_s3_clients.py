@@ -282,6 +282,11 @@ def test_endpoint_variable_with_credentials_is_refused_and_not_repeated(monkeypa
         s3_settings.read_s3_settings({})
 
 
+def test_absent_object_is_a_plain_error(endpoint):
+    with pytest.raises(FileNotFoundError, match=r"the object does not exist$"):
+        read_output(format_url("absent", endpoint))
+
+
 def test_request_of_a_forked_process_fails_instead_of_hanging(endpoint):
     read_table(url := format_url("parquet", endpoint))
     with pytest.MonkeyPatch.context() as patch, pytest.raises(StorageError, match="was forked"):

@@ -4,6 +4,7 @@ An object's revision comes from the listing, and its checksum is its ETag, so ne
 download. Downloads stay in memory, because they hold columns that may have no consent.
 """
 
+import errno
 import hashlib
 import io
 import time
@@ -90,7 +91,7 @@ class S3Store(Store):
         }
         return ListedTree(root, files, partial(self.list_metadata_names, source=root))
 
-    def create_file(self, path: Path, size: int, mtime_ns: int) -> "S3Object":
+    def create_file(self, path: Path, size: int, mtime_ns: int) -> SourceFile:
         endpoint, key = dict(self.url_options).get("endpoint", ""), _format_key(path)
         revision = xxh32_intdigest(endpoint.encode()), size, mtime_ns, mtime_ns
         if len(self._sampled_keys) < _SAMPLED_ETAG_COUNT:
@@ -106,10 +107,10 @@ class S3Store(Store):
 
     @contextmanager
     def fetch_file(self, path: Path) -> Iterator[Path]:
-        item = self.create_file(path, 0, 0).read_content()
-        item.check_version()
+        with self.use_client() as client:
+            content = client.get(_format_key(path)).bytes()
         with TemporaryDirectory() as directory:
-            (local_path := Path(directory, "download")).write_bytes(item.open().read())
+            (local_path := Path(directory, "download")).write_bytes(content)
             yield local_path
 
     def get_delta_options(self) -> dict[str, str]:
@@ -123,8 +124,8 @@ class S3Store(Store):
             check_process()
             proxy_url = self._settings.proxy_url
             yield create_client(self._settings, self.bucket, None, _TRANSFER_TIMEOUT_SECONDS)
-        except FileNotFoundError as error:
-            raise FileNotFoundError(remove_credentials(error)) from None
+        except FileNotFoundError:
+            raise FileNotFoundError(errno.ENOENT, "the object does not exist") from None
         except (OSError, ValueError, BaseError) as error:
             detail = remove_credentials(error)[:400]
             if proxy_url:
@@ -234,24 +235,17 @@ class S3Object(SourceFile):
 
     def count_download_bytes(self) -> int:
         """A larger object is read in ranges."""
-        size = self.revision[1]
+        size = self.version.size if self.version else self.revision[1]
         return size if self.content is None and size <= base.MAX_DOWNLOAD_BYTES else 0
 
     def download(self) -> "S3Object":
+        """An object that is not the pinned version, or exceeds its listed size, gets no content."""
         with suppress(OSError):  # Reading the file reports the error.
-            if self.count_download_bytes() and (item := self.read_content()).content is not None:
-                return item
+            if size := self.count_download_bytes():
+                version, content = self.read_range(0, size)
+                if self.version in (None, version) and len(content) == version.size:
+                    return replace(self, version=version, content=content)
         return self
-
-    def read_content(self) -> "S3Object":
-        """Return this object pinned, and with its content unless it has changed since."""
-        item = self if self.version or self.revision[1] else self.pin_version()
-        if not (size := item.version.size if item.version else item.revision[1]):
-            return item
-        version, content = item.read_range(0, size)
-        item = replace(item, version=item.version or version)
-        is_whole = version == item.version and len(content) == version.size
-        return replace(item, content=content) if is_whole else item
 
     def read_range(self, start: int, end: int) -> tuple[_Version, pa.Buffer]:
         """obstore requires status 206 for a range, so a gateway's error page is no content."""
@@ -285,7 +279,6 @@ class _RangeReader(io.RawIOBase):
         return bytes(self.read_buffer(size))
 
     def read_buffer(self, size: int) -> pa.Buffer:
-        """Arrow prefers this method to `read`."""
         start, end = self._position, self._size
         end = min(start + size, end) if size >= 0 else end
         content = self._item.read_range(start, end)[1] if start < end else pa.py_buffer(b"")
