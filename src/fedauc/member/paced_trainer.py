@@ -7,6 +7,7 @@ Invariant: a counting round uses the full sample. A repeated count of other rows
 values of those that differ. See journal/decisions/slow-banks.md.
 """
 
+import logging
 import time
 from collections import deque
 from collections.abc import Callable
@@ -15,6 +16,8 @@ from concurrent.futures import Future
 from fedauc.training.contract.payload import LocalUpdate
 from fedauc.training.contract.request import read_envelope
 from fedauc.training.local import MemberTrainer
+
+logger = logging.getLogger(__name__)
 
 MIN_ROW_SHARE = 1 / 4  # An eighth costs 0.02 recall, so a slower member costs time instead.
 # The share doubles only with this much time per current round, so that it does not oscillate.
@@ -57,7 +60,11 @@ class PacedTrainer:
     def _adjust_row_share(self) -> None:
         """One slow round may be a pause, or the binning of rows that the last one did not use."""
         cost, seconds = min(self._costs, default=0), self._get_round_seconds()
+        previous_share = self._row_share
         if MIN_GROWTH_SLACK * self._row_share * cost < seconds:
             self._row_share = min(2 * self._row_share, 1)
         while self._row_share * cost > seconds and self._row_share > MIN_ROW_SHARE:
             self._row_share /= 2
+        if self._row_share != previous_share:
+            text = "uses %.0f%% of its sample: all of it takes %.1f s, and a round waits %.1f s"
+            logger.info(text, 100 * self._row_share, cost, seconds)

@@ -54,13 +54,21 @@ def test_hostile_member_delays_a_job_by_at_most_its_credit_and_its_allowances(se
     outages = generator.uniform(0, generator.choice([3, 12, 40]), (200, 2))
     outages[:, 0] *= generator.random(200) < seed / 10
     seconds, _ = run_rounds(create_large_timer(), outages)
-    assert seconds.max() <= 0.35 + LARGE_ALLOWANCE + 30
     assert seconds.sum() <= LARGE_CREDIT + 200 * (0.35 + LARGE_ALLOWANCE) + 0.01
 
 
 def test_member_that_leaves_costs_one_load_timeout():
     seconds, _ = run_rounds(create_large_timer(), [(0, 0), *[(1000, 0)] * 9])
     assert seconds == pytest.approx([0.1, 30, *[0.1] * 8])
+
+
+def test_connected_member_may_spend_its_credit_in_one_round():
+    assert run_rounds(create_large_timer(), [(0, 0), (0, 90), (0, 0.1), (0, 20)])[1].tolist() == [
+        1,
+        1,
+        1,
+        0,
+    ]
 
 
 def test_member_that_never_connected_has_no_credit():

@@ -40,11 +40,12 @@ class WaitCredits:
         return self._compute_credits() / SUSTAINED_ROUND_COUNT
 
     def extend_deadline(
-        self, deadline: float, is_expected: NDArray[np.bool_], model_times: Seconds, now: float
+        self, deadline: float, is_expected: NDArray[np.bool_], absence_times: Seconds, now: float
     ) -> float:
         """Charge the time since the last call, and return when the round may close.
 
-        No wait lasts beyond `load_timeout_seconds` after the member's first unanswered model.
+        A disconnected member has `load_timeout_seconds` from `absence_times`, which is infinite for
+        a connected one.
         """
         waited_seconds = np.minimum(now, self._end_times) - self._start_time
         self.spent_seconds[self._debtors] += waited_seconds.clip(0)
@@ -52,7 +53,7 @@ class WaitCredits:
         self._debtors = np.flatnonzero(is_expected & (credits > 0))
         self._end_times = np.minimum(
             self._start_time + credits[self._debtors],
-            model_times[self._debtors].clip(max=deadline) + self._spec.load_timeout_seconds,
+            absence_times[self._debtors] + self._spec.load_timeout_seconds,
         )
         return float(self._end_times.max(initial=deadline))
 

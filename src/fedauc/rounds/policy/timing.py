@@ -315,7 +315,8 @@ class RoundTimer:
             self._timeouts, progress, times, is_awaited, is_straggler, is_connected, allowances
         )
         is_expected = is_awaited & self._has_connected & ~self.is_deferred
-        return self.credits.extend_deadline(deadline, is_expected, times.model_times, now)
+        absence_times = np.where(is_connected, math.inf, times.model_times)
+        return self.credits.extend_deadline(deadline, is_expected, absence_times, now)
 
     def _compute_allowances(self) -> Seconds:
         return self._timeouts.slow_member_seconds * self._quorum.compute_excess_shares()
