@@ -47,9 +47,20 @@ In process, with seed 0, on 400,000 legitimate test rows. The stage's length var
 | The largest, undeclared | .9390; .321 | 87 |
 | The two largest, undeclared | .9398; .334 | 181 |
 | The third largest, undeclared | .9392; .332 | 124 |
+| The largest branch, undeclared | .9399; .333 | 175 |
+| All declare, in a job without a rate | .9396; .346 | 178 |
+
+Those stages ended by the rule of 0.6.0. On real processes and with the new rule, equal rates gave .9387; .327, and the undeclared
+export .9386; .323, with no member excluded. In `bank_pilot`, no input identifies the largest bank, so it keeps 92% of the class, and
+that is harmless: .9338; .222 against .9337; .224.
 
 ## What remains
 
 - The bound is one-sided. A bank that samples at a lower rate than the others looks like an investigation unit. So do the small
   banks if most of the volume exports everything. A sum of the members' input means would show that: it must equal the table's.
+  In `bank_pilot`, a largest bank at a twentieth of the others' rate cost .024 recall.
+- A moderate difference stays too. In `merchant_attacks` with ten members, one has 1.7 times the common rate and two have half of it.
+  Screening removes the first. I let it lower its count to the bound itself once screening lowers anyone, with the fraud class as a
+  control for the table's coverage (`experiments/moderate_sampling_rates.patch`). It then kept its weight, but screening removed the
+  investigation unit from round 15 on, and the validation AUC fell from .901 to .886. The members with the low rates need the fix as well.
 - A broadcast with a check tells all members the row counts of the checked ones, by index.
