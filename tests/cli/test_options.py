@@ -1,11 +1,13 @@
+import io
 import json
 import os
 import subprocess
 import sys
+from contextlib import redirect_stdout
 
 import pytest
 
-from fedauc.cli.options import print_table
+from fedauc.cli.options import print_json, print_table
 
 
 @pytest.mark.parametrize(
@@ -37,3 +39,9 @@ def test_output_escapes_what_the_locale_cannot_encode_and_json_is_utf8(encoding)
     *lines, json_line = output.splitlines()
     assert lines == [text.encode(encoding, "backslashreplace")] * 2
     assert json.loads(json_line) == text
+
+
+def test_json_can_be_redirected_to_a_text_buffer():
+    with redirect_stdout(io.StringIO()) as output:
+        print_json(["Köln"])
+    assert json.loads(output.getvalue()) == ["Köln"]

@@ -1,5 +1,6 @@
 """Options and output functions that several commands share."""
 
+import io
 import sys
 from datetime import UTC, datetime
 from itertools import zip_longest
@@ -50,7 +51,9 @@ def format_time(timestamp: float | None) -> str:
 def print_json(value: object) -> None:
     import msgspec
 
-    typer.echo(msgspec.json.encode(value))  # JSON is UTF-8 in every locale.
+    if isinstance(sys.stdout, io.TextIOWrapper):  # JSON is UTF-8 in every locale.
+        sys.stdout.reconfigure(encoding="utf-8", errors=sys.stdout.errors)
+    print(msgspec.json.encode(value).decode())
 
 
 def print_error(error: Exception) -> None:
