@@ -1,6 +1,7 @@
 """Mistakes in a member's labels that its checks cannot leave out, or cannot undo."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from fedauc.data.encoding.rows import MemberRows
@@ -43,3 +44,14 @@ def test_cold_start_keeps_the_pattern_of_a_bank_that_has_lost_most_labels():
         for lost_count in (0, 400)
     )
     assert actual > expected - 0.003
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a path gives a row's day")
+def test_single_file_with_timestamps_and_late_labels_gets_weights(tmp_path):
+    bank, days = WindowBank(tmp_path, day_count=0), []
+    for age in range(30):
+        table = bank.draw_table(fraud_count=min(5 * age, 100))
+        times = np.full(ROW_COUNT, np.datetime64("2026-06-30T12:00:00") - np.timedelta64(age, "D"))
+        days.append(table.append_column("event_time", pa.array(times)))
+    bank.count_excluded_rows({"window": pa.concat_tables(days)})
+    assert bank.checked.rows.fraud_weights is not None

@@ -100,6 +100,10 @@ def test_every_gap_of_a_late_bank_is_found_where_most_labels_are_due():
 CHANGES = {
     "none": lambda generator, ages: np.ones(len(ages)),
     "burst": lambda generator, ages: draw_burst(generator, len(ages)),
+    "long attack": lambda generator, ages: (
+        generator.uniform(5, 20)
+        ** np.roll(ages < 0.45 * (len(ages) - 1), generator.integers(len(ages) // 2))
+    ),
     "gradual rise": lambda generator, ages: generator.uniform(1, 5) ** -(ages / ages[-1]),
     "gradual fall": lambda generator, ages: generator.uniform(1, 1.7) ** (ages / ages[-1]),
     "sudden change": lambda generator, ages: (

@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 MIN_EXPECTED_FRAUD_COUNT = 50  # Of a run of consecutive days that has lost its labels.
-MAX_KEPT_LABEL_SHARE = 0.1
+MAX_KEPT_LABEL_SHARE, EMPTY_SHARE = 0.1, 0.02  # Of a lost day's labels.
 # The days with labels must be this many, and this share of all days: fewer may be one attack.
 MIN_OTHER_DAY_COUNT, MIN_OTHER_DAY_SHARE = 3, 1 / 3
 MATURITY_ERROR = 0.2  # The checks subtract it, because a real curve is not on the grid.
@@ -164,8 +164,14 @@ def _find_gaps(counts: DailyCounts, maturities: Floats, min_expected_count: floa
     # Most of the newest day's labels may be due in any bank, so it counts by half.
     exposures = legitimate_counts * shares * np.where(ages, 1, 0.5)
     lost_counts, is_mature = np.zeros_like(rates), shares > 0
-    usual_rate = _compute_usual_rate(rates[is_mature]) if is_mature.any() else 0
-    is_low = is_mature & (rates <= MAX_KEPT_LABEL_SHARE * usual_rate)
+    if not is_mature.any():
+        return lost_counts
+    # A long attack can set the usual rate, so only nearly empty days may be the majority.
+    usual_rate = _compute_usual_rate(rates[is_mature])
+    median_rate = np.quantile(rates[is_mature], 0.5, method="lower")
+    is_low = is_mature & (
+        rates <= max(MAX_KEPT_LABEL_SHARE * median_rate, EMPTY_SHARE * usual_rate)
+    )
     while is_low.any() and (is_other := is_mature & ~is_low & (ages > 0)).any():
         # Fraud comes in bursts, so a mean would overestimate the rate of a day without one.
         rate = min(np.quantile(rates[is_other], 0.25, method="lower"), usual_rate)
