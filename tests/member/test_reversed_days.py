@@ -222,3 +222,23 @@ def test_days_of_a_new_scam_are_used_but_offset_days_are_not(tmp_path, seed):
     assert bank.count_excluded_rows(tables) == 0
     tables[f"day-{5 + seed}"] = pa.table(draw_day(100, offset=1))
     assert bank.count_excluded_rows(tables) == 700
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_day_whose_legitimate_rows_resemble_fraud_in_part_is_used(tmp_path, seed):
+    """On a shopping holiday, customers spend as much and as fast as fraudsters."""
+
+    def draw_day(shifted_count):
+        labels = bank.generator.permutation(ROW_COUNT) < 70
+        values = bank.generator.normal(
+            10 + 0.5 * labels * (np.arange(12) >= shifted_count)[:, None]
+        )
+        return pa.table(
+            {f"x{index}": cells for index, cells in enumerate(values)} | {"label": labels}
+        )
+
+    bank = WindowBank(tmp_path, seed, day_count=0)
+    pq.write_table(draw_day(0), path := tmp_path / "table.parquet")
+    bank.spec = read_holdout(path, "label", FeatureSettings()).spec
+    tables = {f"day-{day}": draw_day(9 * (day % 4 == 3)) for day in range(16)}
+    assert bank.count_excluded_rows(tables) == 0

@@ -6,6 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
+from fedauc.member.sample_weights import RECENCY_EXPONENT
 from fedauc.protocol.job import JobFileError, load_job_spec
 from testing.window_bank import WindowBank, set_labels
 
@@ -55,7 +56,10 @@ def test_weights_restore_the_total_of_the_newest_days(tmp_path, layout, row_limi
     checked = load_rows(bank := write_files(tmp_path, layout), (row_limit, row_limit))
     rows = checked.rows
     ages = read_ages(bank, rows.positive)
-    counts, totals = np.bincount(ages), np.bincount(ages, rows.fraud_weights)
+    counts, totals = (
+        np.bincount(ages),
+        np.bincount(ages, rows.fraud_weights ** (1 / RECENCY_EXPONENT)),
+    )
     assert not checked.faults and counts[1:11].mean() < 0.5 * counts[-15:].mean()
     young_day_count = 11 + DAY_COUNT - len(totals)  # With those that have no label yet.
     assert totals[:11].sum() == pytest.approx(young_day_count * totals[-15:].mean(), rel=0.35)

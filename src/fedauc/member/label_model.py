@@ -163,7 +163,7 @@ def _find_gaps(counts: DailyCounts, maturities: Floats, min_expected_count: floa
     rates = fraud_counts / legitimate_counts / maturities.clip(1e-9)
     # Most of the newest day's labels may be due in any bank, so it counts by half.
     exposures = legitimate_counts * shares * np.where(ages, 1, 0.5)
-    lost_counts, is_mature = np.zeros_like(rates), shares > 0
+    lost_counts, is_mature = np.zeros(len(rates)), shares > 0
     if not is_mature.any():
         return lost_counts
     # A long attack can set the usual rate, so only nearly empty days may be the majority.

@@ -38,7 +38,8 @@ MIN_JUMP_FACTOR = 3.0  # Between a column's change to a negated day, and its usu
 MIN_STANDARD_ERRORS = 4.0  # Between a faulty file's contrast and the usual one.
 # What the fault leaves unexplained: in all columns over the other files' mean square, and in any
 # column as Kuiper's statistic.
-MAX_RESIDUAL_RATIO, MAX_COLUMN_STATISTIC = 2.0, 2.5
+MAX_RESIDUAL_RATIO, MAX_COLUMN_STATISTIC = 1.4, 2.5
+MAX_OFFSET_CONTRAST = 0.15  # Of the usual one. A shopping holiday can lower that to a fifth.
 MAX_OFFSET_RATE_FACTOR = 1.5  # An attack adds fraud rows to the expected ones. An offset does not.
 
 
@@ -155,13 +156,13 @@ def _classify_contrasts(
     # Without a contrast, only sampling error remains. A negated one also varies from day to day.
     square, statistic = np.quantile(measure_residuals(1)[is_usual], [0.5, 0.9], axis=0).T
     limits = {
-        -1: (MAX_RESIDUAL_RATIO * square[1], max(statistic[1], MAX_COLUMN_STATISTIC)),
+        -1: (MAX_RESIDUAL_RATIO**2 * square[1], max(statistic[1], MAX_COLUMN_STATISTIC)),
         0: (MAX_RESIDUAL_RATIO * square[0], MAX_COLUMN_STATISTIC),
     }
     for factor, limit in limits.items():
         yield (
             (deviations[:, 0] >= MIN_STANDARD_ERRORS * spread)
-            & (projections[:, 0] <= (factor / 2 + 1 / 4) * median)
+            & (projections[:, 0] <= (factor / 2 + MAX_OFFSET_CONTRAST) * median)
             & (measure_residuals(factor) <= limit).all(axis=1)
         )
 

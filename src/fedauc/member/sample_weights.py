@@ -6,6 +6,7 @@ from fedauc.data.partitions.samples import JobSample
 from fedauc.member.label_model import Floats
 from fedauc.member.labelled_days import LabelledDays
 
+RECENCY_EXPONENT = 1.4  # A model scores still newer days, which resemble the immature ones most.
 _LOW_BITS_SCALE = 2**26  # A sample has the lowest priorities, but their last bits are uniform.
 
 
@@ -31,5 +32,5 @@ def weigh_sample(sample: JobSample, days: LabelledDays) -> JobSample:
     return sample._replace(
         rows=[fraud_rows, kept_rows],
         row_counts=(sample.row_counts[0], kept_count),
-        fraud_weights=np.concatenate(weights, dtype=np.float32)[fraud_rows],
+        fraud_weights=np.concatenate(weights, dtype=np.float32)[fraud_rows] ** RECENCY_EXPONENT,
     )
