@@ -40,7 +40,7 @@ Rules without a gain in the sums still need one standard error of validation gai
 
 ## The guards
 
-Each was deleted first, and then its regression tables were run. **Wrong guess: that equal results on the presets make them removable.** Three of five came back in a smaller form.
+Each was deleted first, and then its regression tables were run. **Wrong guess: that equal results on the presets make them removable.** Most came back in a smaller form, so the change removes about 270 lines, and not the planned 630.
 
 | Guard | Without it | Now |
 |---|---|---|

@@ -19,7 +19,7 @@ Figures are in process, on tuning seeds, and on 330,000 rows of the test table. 
 | The same | 6 | .9286; .342 | 20 | 19.0 | .9465; .495 |
 | The same | 4 | .9245; .314 | 26 | 20.9 | .9462; .490 |
 
-The rules recover about two thirds of what the network lacks, and no more. The time to the target is flat from 6 to 11 rounds, while the final model still improves. So the stage must learn faster, and end near ten rounds.
+The rules recover most of what the network lacks, but not all. The time to the target is flat from 6 to 11 rounds, while the final model still improves. So the stage must learn faster, and end near ten rounds.
 
 ## Each change by itself
 
@@ -39,15 +39,15 @@ The network after ten rounds, on one seed.
 | **A third of both** | .9318; .370 |
 
 **Wrong guess: that damping limits the refinement.** The damping adapts within two rounds, whatever its least value. The limit was the regularization, whose strength was tuned for a converged network.
-Ten steps cannot overfit a million fraud rows. The fifth round was also wasted: after four descent rounds, the first step on the tail loss was cut to a fifth, and raised the damping to 40.
+Ten steps cannot overfit so many fraud rows. The fifth round was also wasted: after four descent rounds, the first step on the tail loss was cut to a fifth, and raised the damping to 40.
 
 On a second seed, the least gain of 10 was as good as 3 (.9319 and .9315), so it stays: it protects patterns that only members hold. Nearly twice the batch rows gained nothing.
 `card_window-900k` tuned nothing, and has .9376; .383 after 8 rounds, against .9377; .387 after 16.
 
 ## Decision
 
-A large job with automatic rules has 0.35 of the L1 penalty, the noise and the dropout. Its descent ends below a gain of .02 per round, and its refinement below .0012.
-This replaces the cost ratio of [round-count.md](round-count.md). The short stage now follows only the job's ceilings and terms. Absent members no longer prolong it: the earlier loss with slow members came from the initial nodes, which still check for them.
+A large job with automatic rules and at least 64 members has 0.35 of the L1 penalty, the noise and the dropout. Its descent ends below a gain of .02 per round, and its refinement below .0012.
+This replaces the cost ratio of [round-count.md](round-count.md). The short stage now follows only the job's members, ceilings and terms. Absent members no longer prolong it: the earlier loss with slow members came from the initial nodes, which still check for them.
 Two rounds in which screening removes a tenth of a class restore the whole stage and its regularization.
 
 | Change | Rounds | Calculated gain |
@@ -56,6 +56,19 @@ Two rounds in which screening removes a tenth of a class restore the whole stage
 | Less regularization, two descent rounds, and a still higher least gain | 13 to 10, and T from 17 to 15 | 4.3 s |
 
 On three sites, one member missed most prompt rounds, so the two waiting rounds ran there. The leader's snapshot took .06 s instead of .10, probably because it scores a quarter of the step rows.
+
+## Another generator
+
+`merchant_attacks` tuned nothing here. Cells are the test AUC by seed, with N in brackets.
+
+| Members | The full stage | The short stage |
+|---|---|---|
+| 200, after 40 rule rounds | .9156 (26), .9162 (23) | .9148 (12), .9152 (10) |
+| 64, the same | .9150 (27), .9068 (23) | .9163 (8), .9151 (8) |
+| 10, whole jobs | .9015, .8968, .8986 | **.8932, .8964, .8939** |
+
+With ten members, each has its own attacks, and the noise screen lowers honest ones. It does so in 0.6.0 too, whose four jobs had .8954 to .8982. But after a short stage it began sooner, and two of four jobs lost most of their members.
+Few members' uploads are also small, so a job needs 64 members for the short stage. Counts between 10 and 64 were not run. **With 200 members it costs about .001 there,** for 13 fewer rounds.
 
 ## Counts before the network
 
@@ -68,7 +81,7 @@ On three sites, one member missed most prompt rounds, so the two waiting rounds 
 | rules-300k | After | | | .8965; .209 |
 | | Before | | | **.8948**; .209 |
 
-On the window table it saves up to 14 rule rounds. It did not win on sharp conjunctions, so it was not adopted. It also has costs that this bound omits: the counts would precede all screening, the network's inputs would change
+On the window table it saves over ten rule rounds. It did not win on sharp conjunctions, so it was not adopted. It also has costs that this bound omits: the counts would precede all screening, the network's inputs would change
 with each day's recount, and ONNX and `--explain` would need the count tables as inputs of the network. The public tables were not run.
 
 ## What stands in the way
