@@ -17,17 +17,17 @@ from testing.in_process import load_consortium, run_rounds
 
 def run_chain(directory: Path, job_count: int, objective: str, seed: int) -> list[list[float]]:
     """Return the AUC and the recall at 0.1% of the cold start and of `job_count` warm starts."""
-    settings, weights, results = TrainingSettings(objective=objective, seed=seed), None, []
+    settings, parent, results = TrainingSettings(objective=objective, seed=seed), None, []
     consortium = load_consortium(directory, settings)
     for noise_seed in np.random.default_rng(seed).integers(2**32, size=1 + job_count).tolist():
         *_, final = run_rounds(
             consortium,
             settings,
             create_trainer=partial(create_local_trainer, noise_seed=noise_seed),
-            initial_weights=weights,
+            parent=parent,
             evaluation_interval=settings.get_round_limit(),
         )
-        weights = final.snapshot.weights
+        parent = final.snapshot
         results.append([final.metrics.auc, final.metrics.recall_at_0_1_percent])
     return results
 

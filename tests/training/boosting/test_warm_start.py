@@ -12,6 +12,7 @@ from fedauc.client.jobs import counted_values
 from fedauc.simulation.checker.increments import IncrementChecker, summarize_weights
 from fedauc.simulation.checker.violations import Violations
 from fedauc.training.boosting import warm_start
+from fedauc.training.boosting.schedule import create_schedule
 from fedauc.training.engine import TrainingEngine
 from fedauc.trees import kept_rules
 from fedauc.trees.columns import FOLD_COUNT
@@ -118,6 +119,13 @@ def test_job_ends_with_its_parent_if_nothing_validates_as_well(next_day, parent,
     if not options:
         assert last.get_model() == parent.get_model()
         assert last.snapshot.level_edges == parent.snapshot.level_edges
+
+
+@pytest.mark.parametrize(("gain", "min_rounds", "expected"), [(0, 0, 10), (1, 0, 36), (0, 60, 60)])
+def test_only_a_large_gain_extends_the_stage_up_to_its_limit(gain, min_rounds, expected):
+    """Four of the 40 rounds run only for slow members."""
+    schedule = create_schedule(min_rounds, 300, keeps_network=True)
+    assert expected == next(n for n in range(1, 301) if schedule.record_round(gain * n, 0))
 
 
 def test_absent_member_does_not_postpone_the_kept_rules(next_day, parent):

@@ -14,12 +14,15 @@ PROMPT_RULE = StoppingRule(0, WINDOW_SIZE, MIN_GAIN)
 # A stage that keeps the network and the rules only follows one day's drift. Its search needs these
 # rounds to find that drift, and a larger gain shows a change that deserves more of them.
 WARM_START_RULE = StoppingRule(10, WINDOW_SIZE, 0.004)
+MAX_WARM_START_ROUND_COUNT = 40  # Hostile members can keep up such a gain.
 WAITING_RULE = StoppingRule(SLOW_MEMBER_ROUND_COUNT, 1, float("inf"))
 
 
 def create_schedule(
     min_round_count: int, round_limit: int, keeps_network: bool = False
 ) -> Schedule:
+    if keeps_network and min_round_count < round_limit:
+        round_limit = max(min(round_limit, MAX_WARM_START_ROUND_COUNT), min_round_count)
     waiting_count = min(max(round_limit // 6, MIN_WAITING_ROUND_COUNT), SLOW_MEMBER_ROUND_COUNT)
     rule = WARM_START_RULE if keeps_network else PROMPT_RULE
     rules = (rule, rule, WAITING_RULE) if min_round_count < round_limit else ()
