@@ -64,7 +64,7 @@ def list_nodes(rounds, reference_bins, max_node_share):
                 np.r_[np.zeros(len(request.nodes)), increment.values],
                 np.r_[np.ones(leaf_count), request.segment_counts, np.zeros(rule_count)],
                 np.r_[np.zeros(leaf_count), request.segments.columns],
-                offset + request.list_segments().astype(np.int64),
+                offset + np.r_[np.arange(leaf_count), request.cell_starts[:-1]],
                 np.vstack([np.zeros((leaf_count, BIN_COUNT), np.uint8), request.cell_maps]),
             )
         )

@@ -3,7 +3,7 @@
 Invariant: every rate is monotonic in the fraud row count.
 
 A round's time is mostly network latency, so a job should take the largest steps that its sums
-support. With few rows, large steps fit sampling error. See journal/decisions/growth-rates.md.
+support. With few rows, large steps fit sampling error. See journal/decisions/wide-rounds.md.
 """
 
 from typing import NamedTuple
@@ -28,7 +28,7 @@ class GrowthRates(NamedTuple):
 
 FRAUD_ROW_COUNTS = 40_000, 640_000
 RATES = (
-    GrowthRates(0.7, 0.25, 2, 4000, 0, 0.6, 16_000, 100, 256, 30, 8),
+    GrowthRates(0.7, 0.22, 2, 4000, 0, 0.6, 16_000, 100, 256, 10, 8),
     GrowthRates(0.9, 0.33, 6, 1500, 2, 0.2, 40_000, 400, 800, 300, 30),
 )
 

@@ -217,7 +217,7 @@ def add_row_terms(
     cell_starts,
     cell_maps,
 ):
-    """Clip `sampled_weights` in place, and add the rows' terms.
+    """Add the sampled rows' clipped terms to `sums`.
 
     The nodes of `table` are the leaves and the probes. `squares` are their parts of a squared norm.
     """
@@ -227,8 +227,8 @@ def add_row_terms(
         match_rows(bitsets, table, bins, rows)
         add_matched_terms(bitsets, squares, weights, 0)
         for index in range(len(rows)):
-            sampled_weights[start + index] *= min(norm_limit / math.sqrt(weights[index]), 1.0)
-            weights[index] = sampled_weights[start + index]
+            factor = min(norm_limit / math.sqrt(weights[index]), 1.0)
+            weights[index] = factor * sampled_weights[start + index]
         for leaf in range(leaf_count):
             sums[leaf] += scales[leaf] * sum_matched_values(bitsets, leaf, weights, 0)
         for probe in range(len(scales) - leaf_count):

@@ -54,9 +54,8 @@ def grow_nodes(
     leaves.priorities[:] = gains * (leaves.priorities > 0)
     leaves.shares[:] = masses.clip(0) / sums.total_mass
     leaves.proposed_values[:] = (1 - rates.learning_rate) * steps
-    repeated = leaves.select_nodes(
-        select_largest(gains, MIN_REPEATED_GAIN, round(rates.split_count))
-    )
+    indexes = select_largest(gains, MIN_REPEATED_GAIN, round(rates.split_count))
+    repeated = leaves.select_nodes(indexes)
     repeated.priorities[:] = 0
     state.leaves = join_candidates([children, repeated])
 

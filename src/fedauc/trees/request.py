@@ -126,10 +126,6 @@ class RoundRequest(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields
     def column_count(self) -> int:
         return 1 + int(np.append(self.segments.columns, self.nodes.columns).max())
 
-    def list_segments(self) -> NDArray[np.uint32]:
-        """Return the coordinate of each leaf, and the first coordinate of each segment."""
-        return np.append(np.arange(self.leaf_count, dtype=np.uint32), self.cell_starts[:-1])
-
 
 def encode_request(request: RoundRequest) -> bytes:
     return encode_value(request)

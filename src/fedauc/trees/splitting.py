@@ -23,7 +23,7 @@ MIN_SPLIT_GAIN, MIN_SPLIT_COUNT = 4.0, 40
 MASS_PER_WEAK_SPLIT, MIN_WEAK_SPLIT_GAIN = 5, 0.01
 MIN_VALUE_SPLIT_GAIN = 7.0  # Of a split that selects one value of a large vocabulary.
 # Of its split's gain. A child with less has most of its probe's rows, and would only add noise.
-MIN_CHILD_GAIN_SHARE = 0.2
+MIN_CHILD_GAIN_SHARE = 0.25
 REPEATED_PRIORITY_SHARE = 0.7  # Of a probe's best gain: its other columns may have more.
 MAX_STORED_GAIN = 60_000  # Within float16.
 MAX_NEWTON_STEP = 2.0

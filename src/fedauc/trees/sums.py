@@ -16,13 +16,11 @@ def compute_mean_vector(
     rows: ScoredRows,
     class_index: int,
     generator: np.random.Generator,
-    row_weights: FloatArray | None = None,
     row_factors: FloatArray | None = None,
 ) -> FloatArray:
     """Return an unbiased estimate of the mean of the rows' terms, or zeros without rows.
 
-    If given, `row_weights` receives the clipped `phi` of each sampled row. `row_factors`, which
-    must be at most 1, multiply it.
+    `row_factors`, which must be at most 1, multiply the rows' `phi`.
     """
     from fedauc.trees import kernels
 
@@ -43,6 +41,4 @@ def compute_mean_vector(
         weights *= row_factors[indexes]
     arguments = request.norm_limit, *request.kernel_arguments
     kernels.add_row_terms(sums, rows.bins, indexes, weights, *arguments)
-    if row_weights is not None:
-        row_weights[indexes] = weights
     return np.multiply(sums, 1 / max(len(rows), 1), dtype=np.float32)
