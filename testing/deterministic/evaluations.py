@@ -78,15 +78,15 @@ class EvaluationWorkload(SystemWorkload):
         return any(causes.values())
 
     def _is_lost_sum(self, job: Job) -> bool:
-        """The repetition of an announced sum lacks exactly one of that sum's members."""
+        """The counts differ from an announced sum without a result by one whole member."""
         records = (decode_record(entry.data) for entry in self._cluster.checker.committed)
         return any(
             f"an unreported count of job {record.job_id} by only {row_count} {class_name} rows "
-            f"({name})," in job.reason
+            f"({member.name})," in job.reason
             for record in records
             if isinstance(record, SumAnnounced)
-            for name, row_counts in record.row_counts.items()
-            for class_name, row_count in zip(CLASS_NAMES, row_counts, strict=True)
+            for member in self._consortium.enrollments
+            for class_name, row_count in zip(CLASS_NAMES, member.row_ceilings or (), strict=True)
         )
 
     def _is_caused_by_false_payload(self, job: Job) -> bool:
@@ -107,7 +107,8 @@ class EvaluationWorkload(SystemWorkload):
         ceilings = {item.name: item.row_ceilings for item in self._consortium.enrollments}
         return any(
             f"those of job {record.job_id} by only {row_count} {class_name} rows (" in job.reason
-            and f"the results could reveal the rows of {member.name};" in job.reason
+            # Without that member, the sum can be that of the class's only other holder.
+            and (f"rows of {member.name};" in job.reason or f"rows ({member.name})," in job.reason)
             for record in records
             if isinstance(record, EvaluationCommitted)
             if record.job_id < job.job_id and record.result.version == job.evaluated_version

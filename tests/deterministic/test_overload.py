@@ -56,3 +56,4 @@ def test_new_epoch_does_not_wait_for_the_uploads_of_the_previous_one():
     version = record.attempt if isinstance(record, RoundRepeated) else record
     assert (version.version, len(version.updates)) == (4, 300)
     assert sum(end.sent_bytes for end in ends) - initial_bytes < 1.75 * 300 * UPLOAD_BYTES
+    assert len(system.wait_for_version(4)[-1].updates) == 300
