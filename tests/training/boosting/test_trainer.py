@@ -123,7 +123,7 @@ def test_large_member_computes_the_same_means_in_parts(consortium, results, monk
     expected_updates = [
         item.compute_update(*arguments) for item in create_members(consortium, plan)
     ]
-    monkeypatch.setattr("fedauc.training.member.boosting.MIN_PARALLEL_ROW_COUNT", 0)
+    monkeypatch.setattr("fedauc.training.member.boosting.PART_ROW_COUNT", 300)
     for index in (0, 2, 3):
         expected = expected_updates[index]
         actual = create_members(consortium, plan)[index].compute_update(*arguments)
