@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from fedauc.member.sample_weights import RECENCY_EXPONENT
+from fedauc.member import sample_weights
 from fedauc.protocol.job import JobFileError, load_job_spec
 from testing.window_bank import WindowBank, set_labels
 
@@ -52,17 +52,24 @@ def read_ages(bank, rows):
 
 @pytest.mark.parametrize("row_limit", [1200, 9000])
 @pytest.mark.parametrize("layout", ["labels", "chargebacks", "cases"])
-def test_weights_restore_the_total_of_the_newest_days(tmp_path, layout, row_limit):
+def test_weights_restore_the_total_of_the_newest_days(tmp_path, monkeypatch, layout, row_limit):
+    monkeypatch.setattr(sample_weights, "MAX_EXPONENT", 1)
     checked = load_rows(bank := write_files(tmp_path, layout), (row_limit, row_limit))
     rows = checked.rows
     ages = read_ages(bank, rows.positive)
     counts, totals = (
         np.bincount(ages),
-        np.bincount(ages, rows.fraud_weights ** (1 / RECENCY_EXPONENT)),
+        np.bincount(ages, rows.fraud_weights),
     )
     assert not checked.faults and counts[1:11].mean() < 0.5 * counts[-15:].mean()
     young_day_count = 11 + DAY_COUNT - len(totals)  # With those that have no label yet.
     assert totals[:11].sum() == pytest.approx(young_day_count * totals[-15:].mean(), rel=0.35)
+
+
+@pytest.mark.parametrize(("delays", "is_steeper"), [((0, 6), False), ((8, 25), True)])
+def test_weights_are_steeper_if_the_newest_days_have_no_labels(tmp_path, delays, is_steeper):
+    weights = load_rows(write_files(tmp_path, "labels", delays=delays)).rows.fraud_weights
+    assert (weights.max() > 20) == is_steeper
 
 
 def test_days_without_labels_give_few_legitimate_rows_but_are_reported(tmp_path):

@@ -85,6 +85,7 @@ class LabelledDays:
         self._weights, self._legitimate_shares = np.ones((2, len(days) + 1))
         self._expected_rates, self._lost_counts = np.zeros((2, len(days) + 1))
         self.has_delay = False
+        self.unlabelled_age = 0.0  # Newer days have hardly any labels yet.
         if not days:
             return
         self._moved_keys, self._moved_indexes, self._max_key = self._match_chargebacks()
@@ -109,6 +110,7 @@ class LabelledDays:
         if self.has_delay:
             shares = MAX_WEIGHT_RATIO * model.maturities / model.maturities[-1]
             self._legitimate_shares[:-1] = shares.clip(max=1)
+            self.unlabelled_age = float(day_ages[np.argmax(shares >= 1 / 2)])
         if not has_only_cases:
             self._expected_rates[:-1] = model.expected_counts / volumes
             self._lost_counts[:-1] = model.lost_counts

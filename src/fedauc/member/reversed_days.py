@@ -151,6 +151,7 @@ def _classify_contrasts(
             len(errors), -1, QUANTILE_COUNT + 1
         )
         statistics = columns.max(axis=2, initial=0) - columns.min(axis=2, initial=0)
+        statistics -= 1 / QUANTILE_COUNT / errors  # The quantiles' resolution.
         return np.stack([np.square(columns).mean(axis=(1, 2)), statistics.max(axis=1)], axis=1)
 
     # Without a contrast, only sampling error remains. A negated one also varies from day to day.
