@@ -99,11 +99,12 @@ Real processes, default jobs, and data seeds 711 to 715, which tuned nothing. Th
 | 213,000 | +.0001, -.0012 | +.033, +.023 | +.019, -.005 | 0 |
 
 On seeds 701 to 703, release 0.6.0 trailed by .007 to .019 AUC, and had 10 to 13 faults per job. One job with declared delays, on seed 716, was .003 ahead.
+One with about 5,000 fraud rows, whose ratio is 1, trailed by .0005.
 
 ## Open
 
 - **The held-out table has no weights.** It favours the older days, so a weighted model has a lower AUC on it: .9443 against .9454 on `merchant_attacks`, and .9386 with the power.
-  A table of the last three weeks with final labels gained .000 to .002 on the next day, and 120 boosting rounds in place of about 40 gained .003.
+  A table of the days 8 to 21 days ago, with final labels, gained .000 to .002 on the next day, and 120 boosting rounds in place of about 40 gained .003.
 - **At 53,000 fraud rows, the rules lower the next day's AUC,** by .002 with weights and .006 without, although they raise the table's.
 - **A file with many days gets no weights.** That needs its timestamp column, and so a bank's consent and a new cache format.
 - **Small banks do not borrow the others' curve.** They need the declaration.

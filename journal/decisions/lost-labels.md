@@ -1,5 +1,7 @@
 # One rule against lost labels
 
+> Superseded by [one label model](label-model.md), which keeps this entry's limits.
+
 ## Problem
 
 Lost labels were the only mistake in a member's files that cost measurable quality when no check left files out: ten days at the
