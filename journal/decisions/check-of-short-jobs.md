@@ -20,8 +20,8 @@ once and only on a committed base, exact sums, ordered model files, true metrics
 The campaign had a gap: its warm starts had fixed `rounds`, so none kept its network. Most now have none. The first such run gave 3,570
 violations, all from the checker's assumption that a job starts without an increment. With that corrected, the same record passed.
 
-In the last two runs, a temporary probe also joined a member's increments anew in 5% of its rounds. The scores equalled the member's
-incremental ones exactly. It also hashed those ensembles: in run 702, the sample had 38 of the 67 exported ones, byte for byte.
+In the last two runs, a temporary probe also joined a member's increments anew in 5% of its rounds. The scores were within 5e-7 of the member's
+incremental ones. It also hashed those ensembles, and that sample had 78 of the 153 exported ones, byte for byte.
 
 ## Refused evaluations
 
@@ -41,7 +41,7 @@ The workload now expects exactly these, and counts them. Seeds 1000 to 1299 then
 | Case | Result |
 |---|---|
 | Eight days of `merchant_attacks` with late labels and a holiday. The leader was killed in the counts, all replicas in a rule round, and the largest bank restarted without its model. Also an erasure, a rollback during a job, and a revocation | Each clean day was promoted, and the rollback was kept. The next job started from it, and the one after the revocation cold |
-| A day of `cards` under 0.6.0, the upgrade with one old member, and seven more days with a new optional column | The old model's scores were equal. The old member declined, and kept its model. One later day was not promoted, for the optional column's alert rate |
+| A day of `cards` under 0.6.0, the upgrade with one old member, and seven more days with a new optional column | The old model's scores were equal. The old member declined, and kept its model, so that day was not promoted. One later day was not promoted, for the optional column's alert rate |
 | The largest bank runs for a tenth of the time, or restarts every 14 s | Recall .309 and .299, against .296. A warm start with the slow bank had .291, against .287 |
 | One bank exports ten times the others' share of its legitimate rows, undeclared | It was corrected and named |
 | Monthly and weekly CSV files, only fraud, quiet weekends, a current burst, chargeback files, stray dates | Every row counted |
@@ -54,13 +54,13 @@ The workload now expects exactly these, and counts them. Seeds 1000 to 1299 then
 
 | Find | State |
 |---|---|
-| A bank's undeclared sampling rate is 1.7 times the mean. Screening excluded it in each of six jobs, mostly for `noise`. With clean files, the held-out AUC was .906, against .934 with declared rates | Open, with a test |
+| A bank's undeclared sampling rate is 1.7 times the mean. Screening excluded it in each of seven jobs, mostly for `noise`. With clean files, the held-out AUC was .906, against .934 with declared rates | Open, with a test |
 | The synthetic anchor was deleted because a job without a large holder is not promoted. From the fourth day, it is. That holder's recall fell from .58 to .40, .30 and .27 in three warm starts, where 0.6.0 kept .61 or more | Open, with the restored test |
 | After an attack of 18 days at twelve times the usual fraud, the 24 ordinary days were left out as unlabelled | Fixed |
 | One negative amount in a fraud row failed `adapt --amount-column` | Fixed |
 | Thresholds by money applied to any other column, which gave 8.6% false positives for 1% | Fixed |
 | The changelog had no upgrade step for warm starts | Fixed |
-| Cold `card_window` jobs of ten members vary more: .9375 to .9423 AUC and .273 to .315 recall in six runs, against .9414 to .9422 and .301 to .311 in three of 0.6.0. The two runs with the lowest AUC had a small honest bank excluded | Open. The cause is unknown |
+| Cold `card_window` jobs of ten members vary more: .9375 to .9423 AUC and .273 to .315 recall in seven runs, against .9414 to .9422 and .301 to .311 in three of 0.6.0. The two runs with the lowest AUC had a small honest bank excluded | Open. The cause is unknown |
 
 The first find took two wrong guesses. One job of 0.6.0 excluded nobody, so it looked like a regression, from the fraud weights or from the
 short network stage. It remained without either, and 0.6.0 ended its network stage with a lowered honest bank in three of four seeds. The
