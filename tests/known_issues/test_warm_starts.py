@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedauc.training.leader.validation import Validator
-from tests.training.holder_jobs import HOLDER_INDEX, SETTINGS, train_weights
+from tests.training.holder_jobs import train_weights
 from tests.training.rare_pattern import compute_pattern_recall, create_consortia
 from tests.training.score_lookup import ROW_COUNT, ScoreLookup
 
@@ -16,15 +16,6 @@ def test_warm_start_learns_a_rare_new_pattern_as_well_as_a_cold_start():
     consortium, other_members = create_consortia(30)
     cold, warm = train_weights(consortium), train_weights(consortium, train_weights(other_members))
     assert compute_pattern_recall(warm) > 0.9 * compute_pattern_recall(cold)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no row of the job has the pattern")
-def test_warm_start_keeps_most_of_an_absent_holders_recall():
-    consortium, _ = create_consortia(150)
-    parent_weights = train_weights(consortium)
-    outages = {HOLDER_INDEX: range(SETTINGS.get_round_limit())}
-    weights = train_weights(consortium, parent_weights, outages=outages)
-    assert compute_pattern_recall(weights) > 0.9 * compute_pattern_recall(parent_weights)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each job has the whole tolerance")

@@ -43,6 +43,7 @@ from fedauc.training.leader.schedule import (
 )
 from fedauc.training.leader.score_tables import HistogramLimit, ScoreTables
 from fedauc.training.leader.stopping import Phase
+from fedauc.training.leader.synthetic_anchor import SyntheticAnchor, has_absent_holders
 from fedauc.training.leader.validation import Validator, ValidatorState
 
 # The reference has no curvature of a pattern that it lacks, so a descent can oscillate. Each of its
@@ -64,6 +65,8 @@ class LearnerState(msgspec.Struct):
     validator: ValidatorState | None = None
     empty_round_count: int = 0  # The rounds that took no step, apart from the deferred ones.
     needs_slow_members: bool = False  # The other members have too few rows for a sum.
+    synthetic_anchor: bytes | None = None
+    has_absent_holders: bool = False  # In the last round of a job with an anchor.
     overfitting: OverfittingState = msgspec.field(default_factory=OverfittingState)
     uncovered_factor: float = 1.0
 
@@ -136,6 +139,8 @@ class Learner:
         self._empty_round_count = state.empty_round_count
         self._needs_slow_members, self._overfitting = state.needs_slow_members, state.overfitting
         self._uncovered_factor = state.uncovered_factor
+        self._plan, self._has_absent_holders = plan, state.has_absent_holders
+        self._synthetic_anchor = SyntheticAnchor(plan, rows, state.synthetic_anchor)
 
     def create_state(self) -> LearnerState:
         return LearnerState(
@@ -148,6 +153,8 @@ class Learner:
             self._validator.state if self._validator else None,
             self._empty_round_count,
             self._needs_slow_members,
+            self._synthetic_anchor.state,
+            self._has_absent_holders,
             self._overfitting,
             self._uncovered_factor,
         )
@@ -171,7 +178,11 @@ class Learner:
         working_set = problem.working_set
         optimizer = create_optimizer(self._settings, working_set.model, self._hyperparameters)
         state = optimizer.map_state(self.optimizer_state, working_set.select_coordinates)
-        anchor_gradient = compute_anchor_gradient(self._anchor, problem) if self._anchor else None
+        anchor_gradient = None
+        if self._anchor:
+            anchor_gradient = compute_anchor_gradient(self._anchor, problem)
+            if self._has_absent_holders:
+                anchor_gradient += self._synthetic_anchor.compute_gradient(problem)
         local = problem.local._replace(
             is_refinement=self.schedule.get_phase() is not Phase.DESCENT,
             anchor_gradient=anchor_gradient,
@@ -199,6 +210,14 @@ class Learner:
             shift = length * self.tables.get_mean_score() * problem.shift_direction
             state = state._replace(iterate=state.iterate - shift, average=state.average - shift)
         return Step(gradient, state)
+
+    def record_absent_members(self, absent_members: list[int]) -> None:
+        """Call before `validate_step`, so that the synthetic anchor precedes the round's step."""
+        if not self._anchor:
+            return
+        self._has_absent_holders = has_absent_holders(self._plan, set(absent_members))
+        if self._has_absent_holders and self._synthetic_anchor.state is None:
+            self._synthetic_anchor.select_rows(self._model, self.optimizer_state.average)
 
     def validate_step(
         self, state: OptimizerState | None, is_sweep: bool, is_deferred: bool, absent_share: float

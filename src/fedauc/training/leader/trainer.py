@@ -202,6 +202,7 @@ class RoundTrainer(Trainer):
 
     def _create_snapshot(self, step: ProposedStep) -> Snapshot:
         screened = step.screened
+        self._learner.record_absent_members(self._planner.participation.list_absent_members())
         if screened.is_deferred and step.state is None and self._learner.schedule.repeat_round():
             self._broadcasts = {}
             snapshot = self._encode_snapshot(step.weights, screened.aggregate.gradient_norms)
