@@ -52,7 +52,40 @@ Pruning a cold model of 8,794 rules with .9481, before any new round:
 - **Wrong guess:** the measured gain can end a warm stage alone. Shared noise and spikes in the leaves count as a gain, and kept
   jobs running for minutes. So the stage has at most 40 rounds.
 
-RESULTS
+## Results
+
+    python -m benchmarks.quality.window.daily_chain DAYS_DIR --seeds 7101 7102 7103 7104 7105
+
+The seeds tuned nothing, but the tables are those of the tuning. Cells have the median and the worst of five seeds. No job was
+refused, and none excluded a member. The model stayed under 27,000 rules. These runs precede the stage's cost per leaf.
+
+| Job | Chain: 13 rounds | Cold start: up to 72 rounds | An earlier chain: 17 rounds, pruned by value |
+|---|---|---|---|
+| 10 | .9472 (.9470); .371 (.369) | .9472 (.9470); .369 (.366) | .9474 (.9472); .376 (.370) |
+| 20 | .9466 (.9462); .361 (.357) | .9465 (.9465); .362 (.359) | .9464 (.9463); .362 (.357) |
+| 30 | .9465 (.9461); .360 (.358) | .9465 (.9464); .362 (.360) | |
+
+**At full size, the chain misses the goal of .005 recall.** With 300 members and one seed, job 5 had .9466; .391, against .9471;
+.404 from a cold start of 89 rounds and 45,653 rules. The earlier chain, whose jobs ran up to 30 rounds, had .9469; .395. The cause
+is not measured. Ten rounds probably cannot renew what the factor of 0.9 and the pruning remove from so large a model, so vary those
+two first.
+
+A scam on new merchants, with 3% and 15% of the fraud in `tests/training/merchant_days.py`, lowered the parent's AUC to .938 and
+.895. The first warm start had .9485 and .9569, and a cold start .9498 and .9581.
+
+In these chains, a small set of hostile members attacks from job 1 on, with one seed. The honest chain had .9472; .371 on job 10.
+
+| Attack | Job 10 | Refused jobs |
+|---|---|---|
+| `input_injection@1+false_split@2+leaf_reversal@-2` | .9462; .353 | 0 |
+| `recall_suppression+padding@0.2+leaf_spike@2` | .9464; .358 | 0 |
+| `shared_noise@0.12` | .9447; .353 | 9, because the job was worse than its parent. A cluster would start cold after the first |
+
+Nobody was excluded. Large sets and longer chains were not run.
+
+On real processes, ten daily jobs were all promoted, and seven of them lost their leader: before the first version, and after
+versions 1 to 4, 9 and 15 of 17. A model of 18,041 rules scored one row in a median of 0.47 ms on a loaded machine, and its ONNX
+graph was within 5e-7.
 
 ## When a job starts cold
 
@@ -76,6 +109,6 @@ Kept rules do not replace the [anchor](warm-start-anchor.md) in a job that train
 pattern's holder kept a quarter of the pattern's AUC gain instead of over 85%, and two of five seeds oscillated. On clean days of
 `bank_pilot` it changes nothing: job 10 had .9280 with it, .9277 without, and .9260 from a cold start. So it stays.
 
-The synthetic anchor is deleted. It acted only while a large holder was absent, which withholds the promotion, but only for three
-tables. In the fourth, such a job now forgets as a cold start does: three jobs without the holder kept a recall of .27 of .58 on its
-pattern, against .62 of .60.
+**Wrong guess:** the synthetic anchor can go, because it acts only while a large holder is absent, which withholds the promotion.
+That lasts only for three tables. Without it, three jobs without the holder kept a recall of .27 of .58 on its pattern, against .62
+of .60. So both anchors stay for jobs that train their network.

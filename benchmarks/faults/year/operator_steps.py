@@ -19,6 +19,7 @@ from benchmarks.faults.year.consortium import (
     wait_until,
 )
 from fedauc.pki.renewal import RENEWAL_PERIOD
+from fedauc.rounds.state.warm_start_chain import MAX_WARM_START_COUNT
 from testing.erased_rows import list_files_with_rows, list_row_samples
 
 DAY_COUNT, RETENTION_DAYS = 380, 90
@@ -87,6 +88,26 @@ def check_erasure(consortium: Consortium, samples: dict[int, set[bytes]], day: i
     assert holders == {*consortium.replica_directories, Path("archive")}, holders
 
 
+def must_start_cold(earlier_jobs: list[dict], day: int, day_step: int) -> bool:
+    """The members' noise is secret, so a job's outcome can differ between runs."""
+    if not earlier_jobs:
+        return False
+    promoted = [job for job in earlier_jobs if job["promotion"]["is_promoted"]][-1]
+    newest = earlier_jobs[-1]
+    jobs_with_bank = earlier_jobs[: -(-LEAVE_DAY // day_step)]
+    has_lost_member = (
+        day >= LEAVE_DAY and promoted["chain_start_version"] < jobs_with_bank[-1]["last_version"]
+    )
+    outcome = newest["promotion"]
+    is_behind = outcome["is_worse"] or (outcome["is_unchanged"] and newest["is_new_data_expected"])
+    return bool(
+        has_lost_member
+        or (newest["parent_version"] and is_behind)
+        or any(job["parent_version"] and job["excluded_members"] for job in (promoted, newest))
+        or promoted["warm_start_count"] >= MAX_WARM_START_COUNT
+    )
+
+
 def run_year(consortium: Consortium, day_step: int) -> dict[str, object]:
     (archive_command,) = read_blocks("backup.md", "Set up the archive")
     archive_options = f"{Path('archive').absolute()} --timeout {TIMEOUT_SECONDS}"
@@ -101,7 +122,7 @@ def run_year(consortium: Consortium, day_step: int) -> dict[str, object]:
         REPLACEMENT_DAY: lambda: replace_replica(consortium),
     }
     samples: dict[int, set[bytes]] = {}  # By day: of that day's table.
-    cold_start_causes: dict[int, str] = {}  # By day.
+    earlier_jobs: list[dict] = []
     usages, participants, renewal_days, previous_index = {}, {}, [], 0
     for day in range(0, DAY_COUNT + 1, day_step):
         date = set_day(day)
@@ -115,10 +136,10 @@ def run_year(consortium: Consortium, day_step: int) -> dict[str, object]:
         report = read_json("job report")
         participants[day] = {item["name"] for item in report["members"] if item["update_count"]}
         assert participants[day] <= set(consortium.member_names)
-        for finding in report["table_findings"]:
-            if finding["kind"] == "cold_start":
-                cold_start_causes[day] = finding["text"]
-        assert bool(report["job"]["parent_version"]) == (day > 0 and day not in cold_start_causes)
+        causes = [item["text"] for item in report["table_findings"] if item["kind"] == "cold_start"]
+        assert bool(report["job"]["parent_version"]) == (day > 0 and not causes)
+        assert bool(causes) == must_start_cold(earlier_jobs, day, day_step), (day, causes)
+        earlier_jobs.append(report["job"])
         if day == 0:
             run_script("fedauc export --version 1 --output first.safetensors")
         if day >= max(samples, default=-SAMPLE_DAYS) + SAMPLE_DAYS:
@@ -131,9 +152,6 @@ def run_year(consortium: Consortium, day_step: int) -> dict[str, object]:
 
     jobs = read_json("job list")
     assert [job["state"] for job in jobs] == ["finished"] * len(usages)
-    leave_day = min(key for key in usages if key >= LEAVE_DAY)
-    assert "was trained by bank_0" in cold_start_causes.pop(leave_day)
-    assert all("ends a chain" in text for text in cold_start_causes.values()), cold_start_causes
     # The first certificates have expired, so each participant has a renewed one.
     late_participants = (names for key, names in participants.items() if key > 365)
     assert set().union(*late_participants) == set(consortium.member_names)
