@@ -57,3 +57,38 @@ costs time.
 | A sample size from the time of the load | Not built. Loads compete with each other and with the compiler, so a fast bank would lose rows for the whole job |
 | Bins and scores on disk | Not built. A restart paused the job for 7.5 s on a machine with a load of 65. Binning is 1.6 CPU-seconds of that |
 | Damp the rounds without a member | Not built. The pause leaves no such round for a restart |
+
+The first version limited every wait to 30 s. At a thirtieth of the speed, the bank needed over 50 s for its first count, missed it, and
+joined 13 of 79 boosting rounds. So only a disconnected member has that limit now.
+
+## Results
+
+`benchmarks.faults.slow_bank`, on real processes, with seeds 9101 to 9105. The machine had a load of 30 to 70 on 32 cores, so the real
+slowdown was larger than the stated one, and the times are only indicative.
+
+| Case | Rounds with every member | AUC: median (worst) | Recall by seed | Seconds |
+|---|---|---|---|---|
+| 10 banks | All | .9448 (.9447) | .364, .364, .367, .365, .362 | 63-120 |
+| The largest at a tenth of the speed | All in four jobs, 77 of 118 in one | .9446 (.9441) | .361, .355, .364, .360, .365 | 153-236 |
+| The largest at a thirtieth, seed 0 | 6 of 33 and 20 of 79 | .9444 | .360 | 242 |
+| Two paused for 8 s of every 24, seed 301 | All | .9445 | .361, against .358 | 102 |
+| 20 banks, 900,000 rows | All | .9454 (.9438) | .381, .265, .380, .378, .018 | 38-114 |
+| Four of them restart every 20 s | All | .9445 (.9430) | .104, .377, .370, .322, .229 | 37-98 |
+
+The slow bank costs a median of .003 recall, and .009 at worst. **The last two rows do not show what restarts cost.** In half of those
+jobs, with or without restarts, the network's weight of a rare missing indicator diverged, and the recall collapsed. That also happens in
+process, without any of this design. No round lacked a member. On the table with 10 banks, restarts gave .354 against .357.
+
+A long absence costs little without damping. In process, the largest bank missed rule rounds 5 to 25 (.364), all from 25 (.366) or all
+from 10 (.360), against .365. The schedule ignores the first rounds that lack a large member.
+
+The main job, `fedauc simulate` of `card_window` on an idle machine of 32 cores, six alternating runs each: 41.1 s (37.8-48.4) before, and
+40.9 s (35.8-43.7) after. Three runs each had a median test AUC and recall of .9477; .431 and .9478; .430, and no member used fewer rows.
+The first sample did not shorten the start, because its members' other reads queued behind the encoding. That now has its own thread.
+
+## What remains
+
+- A class with noise keeps its batch, so a network round of such a bank shrinks by half at most. A very slow bank then joins only the
+  network's waiting rounds, and the stage is long.
+- Once the credit is spent, two slow rounds in a row defer the bank until the last waiting rounds.
+- A large member that leaves for good pauses the job once, for up to 30 s.
