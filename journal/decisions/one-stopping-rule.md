@@ -47,14 +47,37 @@ Each was deleted first, and then its regression tables were run. **Wrong guess: 
 | L1 growth | The linear table fell from .826 and .822 to .803 and .806. Selection cannot help, because its 100 validation fraud rows miss the loss | Kept, in `overfitting.py`. It scores 8,192 step rows instead of 32,768 |
 | The members' loss | A burst that the reference lacks: .654 instead of .835 | Kept. It now reads the scores of the selected version: with those of the last one, late hostile rounds discarded all rules. Validation on members' rows can replace it |
 | Oscillation damping | A frequent fraud row that the reference lacks: a mean of .8199 instead of .8256 over 15 seeds | One rule without its own test or row limit: each late descent version that is not selected multiplies `U` by 1.5, up to 4. That gives .8261 |
-| The recall guard | One `instant_scams` refinement fell from .160 to .012 recall at a nearly equal AUC | It rejects no step. The selection refuses a version with half of the best one's recall, from the same ranks |
+| The recall guard | One `instant_scams` refinement fell from .160 to .012 recall at a nearly equal AUC | One test on the same ranks [rejects up to three steps](#the-recall-collapsed-again), and keeps the selection from a version with half of the best one's recall |
 | The warm start's fallback | On reversed labels, a job ended at .959 instead of .982 | No version is selected while the members' own AUC is below 0.5 |
 | The strict descent of large jobs, the slow members' own AUC, the halved gain while members are missing | No whole-job test changed | Deleted |
 
 The recall guard's rejections had a cost that was not known: a table of 250 prices now has .747 instead of .702, as a mean of three seeds.
 
-**Accepted losses.** A version inside a job can have half of its parent's recall (`tests/known_issues/test_lost_recall.py`), and a job may end with a version that lost up to half, instead of a fifth.
+**Accepted losses.** After three rejections, a version inside a job can have half of its parent's recall, and a job may end with a version that lost up to half, instead of a fifth.
 That `instant_scams` job fell back to its twelfth version, and ended at .9392; .302, which was no worse than two other seeds. A job with slow members always has four waiting network rounds, instead of two to six.
+
+## The recall collapsed again
+
+At first, no step was rejected for its recall. **Wrong guess: that the selection alone is enough.** On `card_window` with 900,000 rows and 20 members, 6 of 14 real jobs lost their network's recall in one step.
+The weight of a missing indicator that under 0.2% of the legitimate rows have oscillates, and then puts those rows above nearly all fraud rows. The AUC falls by .001 to .003.
+
+The selection kept that network, because it compared the best version's recall at 0.1% with the later one's at 0.2%, to allow for the threshold's sampling error. These are one real job's versions, on its validation rows:
+
+| Version | At 0.1% | At 0.2% | Mean over 0 to 0.2% |
+|---|---|---|---|
+| The best | .295 | .356 | .257 |
+| The network's last | .008 | .238 | .062 |
+
+Now both versions have that mean, and the later one has one legitimate row less above each fraud row. Without that row, equal versions of a table with 1,000 legitimate rows showed a loss in 5 of 100 samples.
+The same function rejects up to three steps of a job. It compares with the best version, because a collapse follows a version with a low AUC, against which it can have a large gain.
+
+| Final test recall, by seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Before | .382 | .191 | .381 | .379 | .354 | .327 | .088 | .365 |
+| Now, before the tolerance of one row | .380 | .378 | | | .380 | .375 | .383 | .379 |
+
+These seeds showed the fault, so they are tuning seeds. A later threshold of 0.13% alone did not help: one network ended at .17. The table of 40 prices has the same rounds and AUC as without the rejections.
+The oscillation itself remains: a rejection only damps it.
 
 ## What failed
 

@@ -32,7 +32,7 @@ def draw_validation_rows(seed):
 def select_weight(seed):
     """Each version has a tenth more of the rule's best value."""
     rows, scores = draw_validation_rows(seed)
-    selection = Selection(0, compute_ranks(*scores).tobytes())
+    selection = Selection(0, compute_ranks(*scores).tobytes(), len(scores[1]))
     for version in range(1, 11):
         rule = finish_ensemble(create_rule(version / 10))
         selection.record_version(version, compute_ranks(*map(rule.compute_scores, rows, scores)))

@@ -9,8 +9,8 @@ import pytest
 from fedauc.data.encoding.rows import MemberRows
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.contract.settings import TrainingSettings
-from fedauc.training.leader.selection import compute_ranks, has_clear_loss, has_recall_loss
-from fedauc.training.leader.validation import Validator, ValidatorState
+from fedauc.training.leader.selection import Selection, compute_ranks, has_clear_loss
+from fedauc.training.leader.validation import MAX_RECALL_REJECTION_COUNT, Validator, ValidatorState
 from testing.in_process import run_rounds
 from tests.training.score_lookup import ROW_COUNT, ScoreLookup
 from tests.training.support import Job, create_consortium
@@ -109,14 +109,38 @@ def create_scores(alerted_count, other_rank):
     ("alerted_count", "other_rank", "expected_version"),
     [(0, 0.906, 0), (200, 0.904, 0), (300, 0.904, 1), (0, 0.95, 1)],
 )
-def test_version_that_halves_the_recall_is_selected_only_with_a_large_gain_of_auc(
+def test_loss_of_half_the_recall_without_a_large_gain_of_auc_is_rejected_and_never_selected(
     alerted_count, other_rank, expected_version
 ):
     rows = np.split(np.arange(11_000), [1000])
     validator = Validator(ScoreLookup(), rows, create_scores(500, 0.9), None)
-    assert validator.validate_step(create_scores(alerted_count, other_rank))
+    scores = create_scores(alerted_count, other_rank)
+    for _ in range(0 if expected_version else MAX_RECALL_REJECTION_COUNT):
+        assert not validator.validate_step(scores)
+    assert validator.validate_step(scores)
     validator.select_version(1)
     assert validator.state.selection.version == expected_version
+
+
+def test_step_that_keeps_the_auc_and_loses_the_recall_is_rejected():
+    earlier, later = (
+        np.float32([*np.repeat(fraud_scores, 500), *range(10_000)])
+        for fraud_scores in ((10_000, 9000), (9850, 9200))
+    )
+    validator = Validator(ScoreLookup(), np.split(np.arange(11_000), [1000]), earlier, None)
+    assert not validator.validate_step(later)
+
+
+@pytest.mark.parametrize("moved_row_count", [12, 14, 16, 40])
+@pytest.mark.parametrize("seed", range(5))
+def test_step_that_moves_few_legitimate_rows_to_the_top_is_rejected(seed, moved_row_count):
+    """With 12 to 16 of these 8,192 rows, the recall is lost at 0.1% and remains at 0.2%."""
+    generator = np.random.default_rng(seed)
+    scores = np.float32([*generator.normal(2.5, 1, 1000), *generator.normal(0, 1, 8192)])
+    rows = np.split(np.arange(len(scores)), [1000])
+    validator = Validator(ScoreLookup(), rows, scores.copy(), None)
+    scores[-moved_row_count:] = 10
+    assert not validator.validate_step(scores)
 
 
 @pytest.mark.parametrize("row_counts", [(16, 16), (100, 1000), (400, 10_000), (4096, 8192)])
@@ -125,5 +149,5 @@ def test_equally_good_versions_rarely_show_a_loss_of_recall(row_counts):
     for _ in range(100):
         scores = [generator.normal(y, 1, n) for y, n in zip((2, 0), row_counts, strict=True)]
         earlier, later = (compute_ranks(*(generator.normal(x, 0.3) for x in scores)) for _ in "ab")
-        loss_count += has_recall_loss(earlier, later)
+        loss_count += Selection(0, earlier.tobytes(), row_counts[1]).has_recall_loss(later)
     assert loss_count <= 1

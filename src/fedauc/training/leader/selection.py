@@ -17,8 +17,8 @@ from fedauc.algorithms.model import FloatArray
 
 TOLERATED_AUC_LOSS, SELECTED_STANDARD_ERRORS, REJECTED_STANDARD_ERRORS = 0.002, 1.5, 3.0
 # The AUC barely changes if a few legitimate rows move to the top, where a bank's alerts are.
-# Few of them define the threshold, so the later version gets a lower one.
-EARLIER_ALERT_RANK, LATER_ALERT_RANK, MIN_KEPT_RECALL_SHARE = 0.999, 0.998, 0.5
+# Few of them define any one threshold, so the recall is a mean over all rates up to this one.
+MAX_FALSE_POSITIVE_RATE, MIN_KEPT_RECALL_SHARE = 0.002, 0.5
 
 
 def compute_ranks(fraud_scores: FloatArray, legitimate_scores: FloatArray) -> FloatArray:
@@ -46,19 +46,25 @@ def has_clear_loss(earlier: FloatArray, later: FloatArray) -> bool:
     return -gain > max(TOLERATED_AUC_LOSS, SELECTED_STANDARD_ERRORS * min(error, mirrored_error))
 
 
-def has_recall_loss(earlier: FloatArray, later: FloatArray) -> bool:
-    """Return whether `later` loses half of the recall, without a large gain of AUC in return."""
-    earlier_alerts = (earlier > EARLIER_ALERT_RANK).astype(np.float32)
-    later_alerts = (later > LATER_ALERT_RANK).astype(np.float32)
-    gain, error = estimate_gain(earlier_alerts, later_alerts)
-    is_halved = later_alerts.mean() < MIN_KEPT_RECALL_SHARE * earlier_alerts.mean()
-    is_significant = -gain > REJECTED_STANDARD_ERRORS * error
-    return bool(is_halved and is_significant and not should_reject(later, earlier))
-
-
 class Selection(msgspec.Struct):
     version: int
     best_ranks: bytes  # float32, of the version with the highest AUC.
+    legitimate_row_count: int  # Of the validation data.
+
+    def has_recall_loss(self, ranks: FloatArray) -> bool:
+        """Return whether `ranks` lose half of the best version's recall, without a large AUC gain.
+
+        In a small table, a single legitimate row can halve the recall, so one is not counted.
+        """
+        best_ranks = np.frombuffer(self.best_ranks, np.float32)
+        best_recalls, recalls = (
+            (1 - rates / MAX_FALSE_POSITIVE_RATE).clip(0, 1)
+            for rates in (1 - best_ranks, 1 - ranks - 1 / self.legitimate_row_count)
+        )
+        gain, error = estimate_gain(best_recalls, recalls)
+        is_halved = recalls.mean() < MIN_KEPT_RECALL_SHARE * best_recalls.mean()
+        is_significant = -gain > REJECTED_STANDARD_ERRORS * error
+        return bool(is_halved and is_significant and not should_reject(ranks, best_ranks))
 
     def record_version(self, version: int, ranks: FloatArray, prefers_newest: bool = False) -> bool:
         """Return whether `version` replaces the selected one.
@@ -67,7 +73,7 @@ class Selection(msgspec.Struct):
         """
         best_ranks = np.frombuffer(self.best_ranks, np.float32)
         has_auc_loss = should_reject if prefers_newest else has_clear_loss
-        if has_auc_loss(best_ranks, ranks) or has_recall_loss(best_ranks, ranks):
+        if has_auc_loss(best_ranks, ranks) or self.has_recall_loss(ranks):
             return False
         if ranks.mean() >= best_ranks.mean():
             self.best_ranks = ranks.tobytes()

@@ -8,11 +8,16 @@ from fedauc.algorithms.parallel import MIN_THREAD_COUNT, map_in_parallel
 from fedauc.training.holdout.chunks import ClassRows
 from fedauc.training.leader.selection import Selection, compute_ranks, should_reject
 
+# Each rejection damps the next steps. A loss that recurs after this many is no oscillation, but a
+# group of equal rows that any step moves across the threshold. The selection still refuses it.
+MAX_RECALL_REJECTION_COUNT = 3
+
 
 class ValidatorState(msgspec.Struct):
     initial_ranks: bytes
     selection: Selection
     selected_weights: bytes = b""  # Empty while they are those of the newest version.
+    recall_rejection_count: int = 0  # Of the whole job.
 
 
 class Validator:
@@ -24,12 +29,16 @@ class Validator:
         self._model, self._rows = model, list(map(np.asfortranarray, rows))  # As it reads them.
         self.weights, self.ranks = weights, self._compute_ranks(weights)
         ranks = self.ranks.tobytes()
-        self.state = state or ValidatorState(ranks, Selection(0, ranks))
+        self.state = state or ValidatorState(ranks, Selection(0, ranks, len(rows[1])))
 
     def validate_step(self, weights: FloatArray) -> bool:
         """Return False if the version must keep its parent's weights instead."""
         ranks = self._compute_ranks(weights)
         if should_reject(self.ranks, ranks):
+            return False
+        can_reject = self.state.recall_rejection_count < MAX_RECALL_REJECTION_COUNT
+        if can_reject and self.state.selection.has_recall_loss(ranks):
+            self.state.recall_rejection_count += 1
             return False
         self.state.selected_weights = self.get_selected_weights()
         self.weights, self.ranks = weights, ranks
@@ -42,7 +51,7 @@ class Validator:
 
     def restart_selection(self, version: int) -> None:
         """Select `version`, the newest accepted one, and exclude all earlier versions."""
-        self.state.selection = Selection(version, self.ranks.tobytes())
+        self.state.selection = Selection(version, self.ranks.tobytes(), len(self._rows[1]))
         self.state.selected_weights = b""
 
     def get_auc(self) -> float:
