@@ -1,5 +1,7 @@
 # The boosting algorithm
 
+> Superseded by [wide-rounds.md](wide-rounds.md) in its solver, its growth constants and its training kernels.
+
 ## Problem
 
 On `card_window`, the network had a test AUC of .9371 and a recall of .334 at 0.1% false positives. Pooled LightGBM has .9472 and .423.

@@ -1,5 +1,7 @@
 # The trees' growth per round follows the fraud row count
 
+> Superseded in its values by [wide-rounds.md](wide-rounds.md).
+
 ## Problem
 
 On three sites, `card_window` needed 35 to 80 boosting rounds of 0.5 s to reach its target of .9452; .413, and one job of six ended just below it.

@@ -10,7 +10,7 @@ prototype took 2.7 times the CPU time.
 
 The production modules ran on cached bins and network scores, with summed vectors, clipping and noise, but without masks or screening. Options were compared at equal
 *model time*: `0.34 s + 0.12 s * words / 16,000` per round. Cells are the test AUC, and the mean recall from 0.05% to 0.2% false positives. **These are tuning data.**
-One run varies by about .0002; .003 on `card_window`, and by .001 on the others. So most constants were compared in four two-level designs of 12 to 24 runs per table.
+One run varies by about .0002; .003 on `card_window`, and by .001 on the others. So most constants were compared in five two-level designs of 12 to 24 runs per table.
 
 ## The leaves' values
 
@@ -38,7 +38,7 @@ the highest priority, so their count grew. Two changes address that:
 | Rejected | Why |
 |---|---|
 | Synthetic rows in the intersection of 4 or 16 leaves with one sign | It fixed two tests, and made a third oscillate between AUCs of .59 and .82 |
-| A limit of 1.5 on the modelled rows' changes | Four more products. It halved the worst changes in the tests, and lost .001 on rules-300k |
+| A limit of 1.5 on the modelled rows' changes | Four more products. It lowered the worst changes in the tests by a third, and lost .001 on rules-300k |
 | A second coordinate per leaf that measures its overlap | Not built: it needs its own screening, and a bounded encoding |
 
 One overshoot remains possible. On a pattern in six columns that the step rows lack, the largest change was 15, against 12 in release 0.6.0.
@@ -47,7 +47,7 @@ One overshoot remains possible. On a pattern in six columns that the step rows l
 
 | Change | Its own effect | Kept |
 |---|---|---|
-| No leaf for a child with over 80% of its probe | A third fewer leaves, and +.0003; +.003 on `card_window` at 16 s | Yes |
+| No leaf for a child with over 80% of its probe (now 75%) | A third fewer leaves, and +.0003; +.003 on `card_window` at 16 s | Yes |
 | A leaf's priority is its own squared z-score, not its split's gain | +.0015 to +.004 on rules-1200k at 16 s, and nothing on `card_window` | Yes |
 | A leaf with a z-score of 5 is measured again | +.0003; +.003 on `card_window` at 8 s, and +.0008 on rules-1200k | Yes |
 | Conjunctions of two splits of one probe as leaves, to skip a level | -.0005 on `card_window`, and nothing on rules-1200k | No |
@@ -59,10 +59,64 @@ One overshoot remains possible. On a pattern in six columns that the step rows l
 | A learning rate of .3 for .5 | Equal at 16 s. At the end, +.0003 on `card_window` and +.001 on rules-300k | .33 |
 | A least split gain of 9 for 4 | Half the download. -.0005; -.007 on `card_window`, and +.0016 on rules-300k | No |
 | 8 cells for 10 | Nothing, but the tests of banks that are no members failed | No |
-| 1,500,000 sampled rows for 600,000 | +.0002 on `card_window`, for 70% more CPU time | No |
+| 1,500,000 sampled rows for 600,000 | +.0002 on `card_window`, for 75% more CPU time in the sums | No |
 
-**Wrong guess: sharp conjunctions need many rounds because each level takes two.** Both ways to skip a level failed. The probes' targets were the limit: a split's gain is
-the same for a true conjunction and for a chance interval in a large node, whereas a leaf's own z-score grows with each true condition.
+**Wrong guess: sharp conjunctions need many rounds because each level takes two.** Both ways to skip a level failed. Better targets for the probes helped instead,
+probably because a leaf's own z-score grows with each true condition. rules-1200k now has release 0.6.0's final .904 after 57 rounds, against about 150.
+Past that, the fraud rows are the limit: rules-300k overfits from round 80, and ends about .001 below release 0.6.0.
+
+## Hostile members
+
+**Noise in the leaves alone passes the screens for many rounds,** in release 0.6.0 too. Its effect on a score grows with the leaves that a row matches, so wide rounds made it worse. Each leaf's
+residual is now clipped to between 0 and 1.25 times the one that its split proposed. With simulated noise of seven standard deviations, `card_window-900k` had .9171 without a limit,
+.9398 with -1 to 1.5, .9459 with -0.3 to 1, and .9465 with 0 to 1. Without an attack, the chosen limit gained .0009 on `instant_scams`, lost .002 on rules-40k and .0008 on rules-300k, and left `card_window` unchanged.
+
+These are whole jobs of `attack_grid` with the seed 77101, as the loss of AUC against an all-honest job. The first three attacks led to the limit.
+
+| `card_window-900k` | Release 0.6.0 | Wide | With the limit |
+|---|---|---|---|
+| Small set, `leaf_reversal@-4+leaf_noise@0.3` | .0094 | **.0095** | .0011 |
+| Large set, `leaf_reversal@-2+leaf_noise@0.1` | .0093 | .0110 | .0043 |
+| Small set, `leaf_noise@0.15` | .0029 | .0073 | .0002 |
+| Large set, `leaf_noise@0.05` | .0043 | .0069 | .0018 |
+| Large set, `ipm_offset@2`; its absence costs .0067 | | .0054 | .0055 |
+| Large set, two kinds of `isotropic_noise` | | .0039 | .0028 |
+| Large set, `false_split+leaf_reversal@-1` | | .0003 | .0008 |
+
+On rules-40k, four attacks of a small set cost at most .0063, and two of a large set .0118, which was less than its absence.
+On `card_window`, the first attack cost .0033; .027.
+
+**Not solved: a large set's `ipm_offset@2` on `card_window`.** The AUC fell by .0133, which is within the margin, but the recall fell from .451 to .003, and an honest member was named.
+Release 0.6.0 had .9444; .359 with that seed. The recall declined from version 28 to 64, while the set had a fifth of its weight and no feature was blocked. So a group of
+just over 0.1% of the legitimate rows rose above all others. The selection missed that, because it gives the later version the threshold of 0.2%.
+
+Noise in the leaves keeps the measured gain positive, so such jobs ran to the limit of 300 rounds.
+
+## Privacy
+
+`histogram_recovery` on `bank_pilot`, with seed 5, matched none of 999 and none of 3,960 rows in its last sweep. Those jobs have narrow rounds, and no fit is feasible for a job with wide ones.
+So 999 rows also got a large job's width and noise. These are the most rows in any of 40 sweeps, in one run each; chance explains up to 3 in the last column.
+
+| Rounds; words | Within 0.06 | Within 0.25 | Within 0.5 |
+|---|---|---|---|
+| Release 0.6.0: 146; 2.3 million | 2 | 7 | 14 |
+| Wide: 54; 2.0 million | 3 | 9 | 20 |
+
+Consecutive sweeps vary by more than that difference, so the two runs do not show which design reveals more.
+
+## The stage's end
+
+A wide round has more leaves that exceed the chance level, so its measured gain levels off above 0. Each leaf now costs 8e-7 of the total mass, and the least gain is 5e-5.
+Cells are the last round, and its loss against the best of all rounds in units of .0001.
+
+| Leaf cost; least gain | `card_window` | `card_window-900k` | `instant_scams` | rules-300k | cards-300k |
+|---|---|---|---|---|---|
+| 0; 3e-4 | 65; 0 | 56; 2 | 69; 6 | Over 130; 9 | 67; 7 |
+| 0; 6e-4 | 56; 1 | 40; 5 | 55; 7 | 122; 6 | 51; 2 |
+| 8e-7; 1e-4 | 53; 1 | 41; 4 | 66; 6 | 100; 3 | 48; 1 |
+| 8e-7; 3e-5 | 54; 1 | 55; 2 | 67; 6 | 100; 3 | 49; 1 |
+
+No chance level from 6 to 35 suited all twelve tables. mixed-300k still runs 30 rounds past its best version, and loses .0006. One rules-40k job had about 210 rounds.
 
 ## The members' kernels
 
@@ -77,6 +131,9 @@ distinct condition on all of them with eight vector comparisons. Scoring keeps t
 
 A sampled row takes 521 ns: 20 to transpose, 63 to match, 46 for its norm, 38 for the leaves and 354 for its 331 cells. At 2.5 GHz, one vector operation or one scattered addition per cycle
 would take about 6, 15, 36, 31 and 132 ns, or 220 in all. The cells' five loads per addition stand in the way.
+
+With AVX2 alone, a sampled row took 733 ns. The leader's growth and planning take 35 ms per round, against 15, of which the solver has 5. That difference is serial, and 3% of a round on three sites.
+A member downloads 36 KB per round, against 16, but 1.9 MB per job, against 2.4. A rule's conditions are still sent twice: as a leaf, and in the increment.
 
 ## Linear rules: rejected
 
