@@ -89,6 +89,7 @@ On `card_window`, the first attack cost .0033; .027.
 **Not solved: a large set's `ipm_offset@2` on `card_window`.** The AUC fell by .0133, which is within the margin, but the recall fell from .451 to .003, and an honest member was named.
 Release 0.6.0 had .9444; .359 with that seed. The recall declined from version 28 to 64, while the set had a fifth of its weight and no feature was blocked. So a group of
 just over 0.1% of the legitimate rows rose above all others. The selection missed that, because it gives the later version the threshold of 0.2%.
+At version 42, the recall was .21. It was .11 without repeated leaves, .26 without splits of single values, and .19 with both children of every split, so none of those is the cause.
 
 Noise in the leaves keeps the measured gain positive, so such jobs ran to the limit of 300 rounds.
 
