@@ -74,10 +74,23 @@ The same function rejects up to three steps of a job. It compares with the best 
 | Final test recall, by seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
 |---|---|---|---|---|---|---|---|---|
 | Before | .382 | .191 | .381 | .379 | .354 | .327 | .088 | .365 |
-| Now, before the tolerance of one row | .380 | .378 | | | .380 | .375 | .383 | .379 |
+| Now | .380 | .378 | .381 | .379 | .380 | .375 | .383 | .379 |
 
 These seeds showed the fault, so they are tuning seeds. A later threshold of 0.13% alone did not help: one network ended at .17. The table of 40 prices has the same rounds and AUC as without the rejections.
 The oscillation itself remains: a rejection only damps it.
+
+## Open: the recall of `bank_pilot`
+
+Its median recall fell from .230 to .222, and its network's from .225 to .217. In two traced jobs, the validation recall was still rising when the refinement ended.
+The refinement's score in 0.6.0 also had 0.2 times the mean recall at 0.1% and 1%. This trial restored that term in a cold start's full stage. Recalls are medians.
+
+| Seeds | Network's recall | Final recall | Network rounds |
+|---|---|---|---|
+| 1 to 6 | .225 to .229 | .229 to .236 | 0 to 5 more |
+| 11 to 15 | .219 to .222 | .226 to .229 | 0 or 1 more |
+
+On seeds 3 to 6, the final median was .234 without the term, .234 with it, and .243 in 0.6.0, whose network stage had 25 to 34 rounds instead of 23 or 24.
+So the term explains only a part of the loss. It was not adopted, because its cost on other tables was not measured. A longer least refinement is untried.
 
 ## What failed
 
