@@ -1,5 +1,7 @@
 """The boosting stage's screens, in whole jobs and on simulated products."""
 
+from itertools import count
+
 import msgspec
 import numpy as np
 import pytest
@@ -16,6 +18,7 @@ from fedauc.screening.norm import NormScreen
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.simulation.attacks.coalition import ATTACKS
 from fedauc.training.engine import TrainingEngine
+from fedauc.trees import grower
 from testing.boosted_jobs import create_rule_consortium, create_settings
 from testing.hostile_members import create_hostile_factory
 from testing.in_process import run_rounds
@@ -280,9 +283,18 @@ def test_noise_penalty_lowers_a_weight_in_the_first_boosting_rounds():
     assert factors.tolist() == [1, 1 / 2, 1 / 4, 1 / 16]
 
 
-def test_job_ends_with_its_best_rules_if_later_ones_do_harm(consortium, honest_results):
-    screening, start_version = ScreeningSettings(enabled=False), NETWORK_ROUND_COUNT + 20
-    results = run_stage(consortium, ["leaf_reversal@-300"], start_version, screening=screening)
+def test_job_ends_with_its_best_rules_if_later_ones_do_harm(
+    consortium, honest_results, monkeypatch
+):
+    """The harm replaces the leaves' values, so no defence against false sums can weaken it."""
+    compute_values, round_indexes = grower.compute_leaf_values, count()
+
+    def reverse_later_values(*arguments):
+        values = compute_values(*arguments)
+        return values if next(round_indexes) < 16 else -np.sign(values)
+
+    monkeypatch.setattr(grower, "compute_leaf_values", reverse_later_values)
+    results = run_stage(consortium, [], screening=ScreeningSettings(enabled=False))
     aucs = [result.snapshot.validation.auc for result in results]
     assert aucs[-2] < max(aucs) - 0.05
     assert results[-1].metrics.auc > honest_results[-1].metrics.auc - MARGINS[0].small_set

@@ -29,6 +29,14 @@ def draw_grid_cell_rows(generator, row_count, is_fraud, member_index=None):
     return rows
 
 
+def draw_single_class_counts(generator, row_count, is_fraud, member_index=None):
+    """Return columns of small counts. Three members hold all fraud rows, and nothing else."""
+    if member_index is not None:
+        fraud_count, legitimate_count = (3000, 0) if member_index < 3 else (0, 600)
+        row_count = fraud_count if is_fraud else legitimate_count
+    return np.floor(0.6 * np.exp(draw_rows(generator, row_count, is_fraud))).clip(0, 8)
+
+
 def draw_price_rows(generator, row_count, is_fraud, member_index=None, share_seed=0):
     """Return a fixed price and a flag. Each class has its own random shares of the prices."""
     price_shares = np.random.default_rng(share_seed).dirichlet(np.full(PRICE_COUNT, 0.4), 2)
