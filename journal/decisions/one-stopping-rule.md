@@ -90,7 +90,7 @@ The refinement's score in 0.6.0 also had 0.2 times the mean recall at 0.1% and 1
 | 11 to 15 | .219 to .222 | .226 to .229 | 0 or 1 more |
 
 On seeds 3 to 6, the final median was .234 without the term, .234 with it, and .243 in 0.6.0, whose network stage had 25 to 34 rounds instead of 23 or 24.
-So the term explains only a part of the loss. It was not adopted, because its cost on other tables was not measured. A longer least refinement is untried.
+So the term explains only a part of the loss. It was not adopted, because its cost on other tables was not measured. The patch is `experiments/learning/plateau_recall.patch`. A longer least refinement is untried.
 
 ## What failed
 

@@ -91,6 +91,10 @@ Release 0.6.0 had .9444; .359 with that seed. The recall declined from version 2
 just over 0.1% of the legitimate rows rose above all others. The selection missed that, because it gives the later version the threshold of 0.2%.
 At version 42, the recall was .21. It was .11 without repeated leaves, .26 without splits of single values, and .19 with both children of every split, so none of those is the cause.
 
+The selection's later test of the mean recall up to 0.2% changed nothing: .9373; .003. It compares with the version of the highest AUC, which follows a gradual fall. Comparing with the version of the
+highest recall instead (`experiments/learning/best_recall.patch`) gave .9366; .040, so it was not adopted. About eight validation rows decide that threshold. The rules themselves must not raise that group.
+The expected failure covers only the selection; no small job reproduces the attack yet.
+
 Noise in the leaves keeps the measured gain positive, so such jobs ran to the limit of 300 rounds.
 
 ## Privacy
