@@ -83,3 +83,8 @@ banks' shares of the held-out table then showed the cause: the preset has unequa
 
 A restore that discards versions, at a bank that approves its models. A crash inside `approve`. The pages in a browser. A chain of 30
 jobs, hostile members, the new S3 client on a server, and more than 20 members.
+
+## Repeated after the last fixes
+
+Another independent model tester ran one campaign at ec8f47d6, with seed 8317: 64 faults, 1,170 versions, 37 jobs and 37 evaluations, without a violation. Eight warm starts kept their network.
+One run of `benchmarks.faults.slow_bank` had a recall of .382 with restarts every 20 s, and .381 without.

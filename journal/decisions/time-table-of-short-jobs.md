@@ -140,3 +140,24 @@ What failed:
 - **The whole job (60 s, against 55).** The rules take 38 s, at 1.4 times their limit. A third route would take a third off their 17 s of uploads (calculated). Ending the stage
   ten rounds earlier would save 6 s, but the same threshold ends smaller tables below 0.6.0's quality.
 - **The next day's job** spends 13 of its 20 s before its first rule round: the start, and counts that it repeats in full.
+
+## What the speed costs in quality
+
+`python -m benchmarks.quality.window.compare DATA_DIR --cases in-process --seeds 9101 9102 9103 9104 9105`. The tables were used for tuning, and these seeds were not, although their first results
+prompted the attempt on `bank_pilot`. Bold marks a loss of over .0005 AUC or .005 recall.
+
+| Table | 73629084: median | Worst | ec8f47d6: median | Worst |
+|---|---|---|---|---|
+| card_window | .9477; .431 | .9475; .429 | .9474; .429 | .9473; .424 |
+| instant_scams | .9376; .292 | .9356; .287 | .9393; .298 | .9376; .295 |
+| bank_pilot | .9345; .230 | .9343; .227 | .9343; **.224** | .9341; .214 |
+| rules-1200k, at a654db39 | .9040; .145 | .9037; .143 | .9081; **.139** | .9077; .137 |
+| census | .9538; .192 | .9534; .180 | .9539; .188 | .9536; .182 |
+| diamonds | .9860; .459 | .9856; .439 | .9857; .496 | .9853; .439 |
+| flights | .9044; .162 | .9003; .155 | .9047; .159 | .9027; .152 |
+| hotels | .9479; .438 | .9459; .411 | .9499; .443 | .9456; .405 |
+| movies | .9743; .548 | .9740; .534 | .9745; .547 | .9740; .534 |
+| searches | .7290; .008 | .7271; .005 | **.7278**; .008 | .7257; .005 |
+| stops | .8405; .015 | .8386; .014 | .8404; .015 | .8386; .014 |
+| voters | .8822; .027 | .8820; .024 | .8821; .027 | .8814; .025 |
+| wages | .9199; .093 | .9196; .077 | .9198; .093 | .9196; .077 |

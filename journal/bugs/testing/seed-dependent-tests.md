@@ -75,3 +75,6 @@ An expected failure detects no regression. So where a successor had dropped the 
 
 The expected failures now also cover 40 prices, and all three intervals of a reversing offset. These tests ran only on the real stream.
 On any one seed, the successors remain weaker than the old tests. No passing test has the old limit for a large set's bursts in the leaves, or for the reason of a numeric burst's finding.
+
+A seventeenth came later: the mean of five seeds in `test_clipping_costs_little_auc_with_small_counts_at_single_class_members`
+([figures](../../decisions/one-stopping-rule.md#the-dampings-cost-on-small-counts)).
